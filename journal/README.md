@@ -43,6 +43,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Changing a whole project](changing-a-whole-project.md): settings, removal and new owners, when it spans rings
 - [Closing a project](closing-a-project.md) in place of erasing it, and restoring it under another name
 - [Keys that are stolen later](keys-that-are-stolen-later.md): past members and retired administrators
+- [Signers and servers keep what ends a power](kept-orders.md): why an unfinished change counts, and what could not be deleted
 - [A change of administrators needs a confirmation](confirmed-rotations.md): why a nomination cannot be withdrawn
 - [Reconciling after a loss](reconciling-after-a-loss.md): provisional epochs, and seven runs that broke the first rule
 - [Changes that outlive their command](changes-that-outlive-their-command.md): a log in the deciding ring, and a watermark in each other

@@ -4,8 +4,8 @@
     python3 spec/model_restores.py                 checks the rules, and that removing any one breaks a property
     python3 spec/model_restores.py F6-highest      removes one rule, and prints a run that goes wrong
 
-`Restarts` is rules R1 and R2 of docs/protocol.md. `Eras` and `LostHandover` are rule F6, and `LostRotation` is rule O5.
-All take agreement for granted.
+`Restarts` is rules R1 and R2 of docs/protocol.md. `Eras` and `LostHandover` are rule F6.
+`Signers` and `LostRotation` are rule O5. All take agreement for granted.
 """
 
 import argparse
@@ -17,6 +17,7 @@ from typing import NamedTuple, TypeVar
 
 REUSE, STALL, DIVIDED, USURPED = "a number is used twice", "stall", "two histories", "a takeover"
 UNWARNED, NEEDLESS = "a loss with no warning", "a needless loss"
+UNDONE = "a change of administrators that is undone"
 SHUT_OUT, HOAX = "a client that is shut out", "a recovery of an era that never was"
 
 # What each removal changes, and the property that must then fail.
@@ -37,6 +38,9 @@ REMOVALS = {
     "F6-leavers": ("a signer need not name a leaver that is silent", NEEDLESS),
     "F6-later-state": ("a member takes a reservation from before its own state", NEEDLESS),
     "F6-earlier-lock": ("a lock from before the handover does not count", NEEDLESS),
+    "O5-keep": ("a signer keeps nothing", UNDONE),
+    "O5-unfinished": ("a signer keeps only a change that has all its signatures", UNDONE),
+    "O5-majority": ("half of the administrators are a threshold", UNDONE),
     "O5-again": ("a catalog that saves is never recovered", SHUT_OUT),
     "O5-pass": ("a client passes no recovery by retired administrators", SHUT_OUT),
     "O5-goes-on": ("a client passes such a recovery whatever follows it", USURPED),
@@ -305,6 +309,42 @@ class LostHandover:
         return search(first, self.steps, self.flaws, wanted)
 
 
+class Signatures(NamedTuple):
+    change: frozenset[int] = frozenset()
+    # Those whose files have the change.
+    kept: frozenset[int] = frozenset()
+    is_lost: bool = False
+    recovery: frozenset[int] = frozenset()
+
+
+class Signers:
+    """Four administrators sign a change, one after another. Every server is restored, and they are asked to recover."""
+
+    def __init__(self, removed: str | None) -> None:
+        self.removed = removed
+        self.threshold = 2 if removed == "O5-majority" else 3
+
+    def steps(self, state: Signatures) -> Steps[Signatures]:
+        change, kept, is_lost, recovery = state
+        if len(change) >= self.threshold:
+            yield state._replace(is_lost=True), "the catalog loses the change"
+        for signer in range(4):
+            if is_lost and signer not in kept:
+                yield state._replace(recovery=recovery | {signer}), f"{signer} signs a recovery under the old keys"
+            if not is_lost:
+                is_last = len(change | {signer}) >= self.threshold
+                keeps = self.removed != "O5-keep" and (is_last or self.removed != "O5-unfinished")
+                signed = state._replace(change=change | {signer}, kept=kept | {signer} if keeps else kept)
+                yield signed, f"{signer} signs the change"
+
+    def flaws(self, state: Signatures) -> Flaws:
+        if len(state.recovery) >= self.threshold:
+            yield UNDONE, "retired keys rule again"
+
+    def search(self, wanted: str | None) -> tuple[int, list[str]]:
+        return search(Signatures(), self.steps, self.flaws, wanted)
+
+
 class Catalog(NamedTuple):
     # What a quorum of the listed servers reports.
     running: Chain = FOUNDING
@@ -374,12 +414,14 @@ class LostRotation:
         return search(Catalog(), self.steps, self.flaws, wanted)
 
 
-Model = Restarts | Eras | LostHandover | LostRotation
+Model = Restarts | Eras | LostHandover | Signers | LostRotation
 
 
 def model_without(rule: str) -> Model:
     if rule in ("F6-highest", "F6-whole-chain", "F6-by-era", "F6-administrators"):
         return Eras(rule)
+    if rule in ("O5-keep", "O5-unfinished", "O5-majority"):
+        return Signers(rule)
     models: dict[str, type[Model]] = {"R": Restarts, "F": LostHandover, "O": LostRotation}
     return models[rule[0]](rule)
 
@@ -391,8 +433,8 @@ def main() -> None:
     for unknown in set(named) - set(REMOVALS):
         parser.error(f"there is no rule {unknown}; --help lists them")
     failures = 0
-    models: list[Model] = [] if named else [Restarts(None), Eras(None), LostHandover(None), LostRotation(None)]
-    for model in models:
+    models: list[Model] = [Restarts(None), Eras(None), LostHandover(None), Signers(None), LostRotation(None)]
+    for model in [] if named else models:
         states, run = model.search(None)
         failures += bool(run)
         verdict = (

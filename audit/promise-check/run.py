@@ -530,7 +530,7 @@ class Run:
             what = rng.choice(["split", "split", "drain", "drain", "rebalance", "replace", "rotate"])
             if what == "rotate":
                 self.rotated = True
-                words = ["rotate", "--threshold", 1, w.admin_key, w.keel(w.scratch / os.urandom(4).hex(), "admin", "keygen")[1].split()[-1][-64:]]
+                words = ["rotate", "--threshold", 1, w.admin_key]
                 self.rotations.append(words[3:])
             else:
                 words = self.split_words(rng) if what == "split" else ["drain", self.victims(1, rng)[0].name] if what == "drain" else ["replace", away[0].name] if what == "replace" else ["rebalance"]
@@ -550,7 +550,7 @@ class Run:
     def rotates(self):
         """A change of administrators is cut short, beside a fault and a split, and is never run again."""
         w, rng = self.world, self.rng
-        keys = [w.admin_key, w.keel(w.scratch / os.urandom(4).hex(), "admin", "keygen")[1].split()[-1][-64:]]
+        keys = [w.admin_key]
         split, limit = self.split_words(rng), rng.uniform(0.3, 3)
         self.together(lambda: self.order("rotate", "--threshold", 1, *keys, interrupt=limit), lambda: self.order(*split, interrupt=5, second=True), lambda: self.fault(rng.choice(["kill", "power", "pause", "cut"]), self.victims(self.f, rng), rng.uniform(1, 6)))
         self.calm("rotates")

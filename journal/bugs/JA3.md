@@ -1,6 +1,6 @@
 # JA3: in a reconciliation, a stolen ring can ask for anyone's revocation
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -12,15 +12,15 @@ A ring's register has only the revoked key, and no proof that anyone ordered tha
 
 ## Fix
 
-None yet. Since [OP43](OP43.md), a profile's own revocations are repeated first, so those that rest on the rings' word are fewer and stand out. A fix needs the signed order in the catalog's log and in the register.
+A reconciliation writes no revocation. `recover` repeats those whose signed orders [a server or a signer has kept](../kept-orders.md), and names any other key that a ring has revoked.
 
 ## Cost
 
-None.
+A revocation that only a ring's register has is no longer written. It still holds in that ring.
 
 ## Tests
 
-`w17_a_revocation_that_no_administrator_signed_is_not_written` shows it.
+`w17_a_revocation_that_no_administrator_signed_is_not_written`, and `kept_orders::a_recovery_takes_no_revocation_from_a_server_unless_those_in_office_signed_it`. Planted: `o5-a-server-revokes`, `o5-retired-keys-revoke`.
 
 ## What else was weighed
 

@@ -1,6 +1,6 @@
 # OP44b: retired keys and one liar can have a sound catalog fenced
 
-**State:** open. A model found it, as the second reader of [FR17](FR17.md), and showed it in the simulator only.
+**State:** fixed. A model found it, as the second reader of [FR17](FR17.md), and showed it in the simulator only.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ A survey prefers a chain that agrees with the catalog's announcement, and nothin
 
 One was built and taken back. A survey left out the chains that contradict the profile's, if at most f servers showed one, and more than f members kept to the profile's. But stale members do that too, and so it hid a true catalog: [FR22](FR22.md), which needs no liar and loses saves.
 
-A sound form would leave a chain out only while the profile's own catalog certifies new headers. Even that must reckon with a quorum that a recovery gave up ([OP19a](OP19a.md)).
+Now a survey leaves such a chain out unless over f servers show it, and remembers who did. A catalog that saves is then left alone. One that has stopped is not recovered until those servers are named as lost, or others confirm their chain, which keeps FR22 fixed.
 
 ## What else was weighed
 
@@ -30,4 +30,4 @@ None.
 
 ## Tests
 
-`o5_retired_keys_and_a_liar_do_not_get_a_sound_catalog_recovered` in `sim/tests/keys.rs`. It is expected to fail.
+`o5_retired_keys_and_a_liar_do_not_get_a_sound_catalog_recovered` in `sim/tests/keys.rs`. Planted: `o5-one-liar-shows-a-recovery-by-retired-keys`, `o5-stale-members-hide-the-catalog`.

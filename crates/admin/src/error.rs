@@ -58,16 +58,16 @@ pub enum Error {
     )]
     SeatOfRemoved { ring: RingId, removed: String },
     #[error(
-        "every order carries all changes of administrators, and there is no room for this one, so nothing was changed. A \
-         change to fewer keys may still fit"
-    )]
-    TooManyRotations,
-    #[error(
         "the catalog seems to have been recovered by retired administrators, and this profile cannot recover it again yet. \
          If they have added servers, give those to `keel admin add` here. If they have run `rotate`, have them run it again \
          for the administrators of this profile. Then run this command again"
     )]
     LostRotation,
+    #[error(
+        "the catalog has stopped, and {0} shows that retired administrators have recovered it. If they have, and have added \
+         servers, give those to `keel admin add` here. If that is a lie, name its server with --lost. Then run this command again"
+    )]
+    RivalCatalog(String),
     #[error(
         "ring {0}: a ring needs primaries at four sites, and fewer answer; add new ones with `keel admin add`, which works without the catalog, start them, and name only the lost servers of their sites"
     )]
@@ -102,7 +102,7 @@ impl Error {
             Self::Signing(_) => Class::Local,
             Self::Catalog(error) => error.class(),
             Self::Refused { .. } => Class::Denied,
-            Self::Unsplittable { .. } | Self::TooManyRotations => Class::Usage,
+            Self::Unsplittable { .. } => Class::Usage,
             Self::Changed(_)
             | Self::Outdated
             | Self::Rival(_)
@@ -114,6 +114,7 @@ impl Error {
             | Self::NoQuorum(_)
             | Self::Unaccounted { .. }
             | Self::LostRotation
+            | Self::RivalCatalog(_)
             | Self::BehindTheCatalog(_)
             | Self::NoSurvivor(_)
             | Self::OnlyRemoved { .. }

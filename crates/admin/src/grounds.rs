@@ -76,6 +76,16 @@ pub enum Objection {
          `keel admin rotate` run again"
     )]
     NotNominated,
+    #[error(
+        "its administrators were replaced by a `keel admin rotate` of {0}, which is kept beside your key. If the catalog has \
+         lost that, run `keel admin recover` from your own profile. If it was never finished, run `keel admin rotate` again"
+    )]
+    Retired(String),
+    #[error(
+        "you signed a `keel admin rotate` of {0}, and this recovery would undo that. Have a later signer of it run `keel \
+         admin recover`. If you know that it never got all its signatures, sign with `keel admin sign --unproven`"
+    )]
+    PerhapsRetired(String),
 }
 
 impl<T: Transport> Operator<T> {
@@ -133,6 +143,11 @@ impl RingGrounds {
 }
 
 impl Grounds {
+    /// The changes that lead to the administrators who are to sign. [`Self::check`] verifies them.
+    pub fn rotations(&self) -> &[Order] {
+        &self.rotations
+    }
+
     /// Adds the layouts whose records the orders restore.
     pub fn add_layouts(&mut self, layouts: Vec<keel_proof::LayoutProof>) {
         self.layouts.0.extend(layouts);

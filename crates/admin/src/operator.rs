@@ -77,9 +77,9 @@ impl<T: Transport> Operator<T> {
     }
 
     pub(crate) fn proven_order(&self, order: Order) -> Result<ProvenOrder, Error> {
-        let Directory { cluster, founding, rotations, .. } = &*self.directory;
+        let Directory { cluster, founding, .. } = &*self.directory;
         let proven_order =
-            ProvenOrder::new(founding.founding_summary(), rotations.values().cloned().collect(), order);
+            ProvenOrder::new(founding.founding_summary(), self.directory.carried_rotations(), order);
         self.verifier
             .proven_order(*cluster, self.directory.appointment(), &proven_order)
             .map_err(|why| Error::Signing(why.to_string()))?;

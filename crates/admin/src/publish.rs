@@ -147,7 +147,9 @@ impl Operator<Remote> {
 
     pub async fn submit_publication(&self, orders: Vec<Order>) -> Result<(), Error> {
         for order in orders {
-            let outcome = self.user().order(order).await?;
+            let ((), outcome) =
+                tokio::join!(self.leave_with_servers(&order), self.user().order(order.clone()));
+            let outcome = outcome?;
             if outcome.value == Outcome::Refused(Refusal::Outdated) {
                 return Err(Error::Outdated);
             }

@@ -7,39 +7,16 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::catalog::{Nomination, Record};
-use keel_proof::limits::HANDOVER_ORDER_BYTES;
-use keel_proof::{
-    Administrators, Command, Directory, DirectoryFile, LayoutProof, Order, PublicKey, Signature, encode,
-};
+use keel_proof::{Administrators, Command, Directory, DirectoryFile, LayoutProof, Order};
 
 use crate::{Authority, Error, Objection, Operator, Remote};
 
-/// What the changes of administrators must leave of a handover, for the order that it carries with them.
-const ORDER_BYTES: usize = 10 * 1024;
-
-/// Whether rings could still hand over after this change, even if every present and new administrator signs it.
-fn has_room_for(directory: &Directory, nominees: &Administrators) -> bool {
-    let command = Command::Publish(vec![(Default::default(), Record::Administrators(nominees.clone()))]);
-    let next = directory.order(Default::default(), command);
-    let all = Vec::from_iter(directory.rotations.values().chain([&next]));
-    let signers = directory.administrators.keys.union(&nominees.keys).count();
-    encode(&all).len() + signers * size_of::<(PublicKey, Signature)>() + ORDER_BYTES <= HANDOVER_ORDER_BYTES
-}
-
 impl Operator<Remote> {
-    /// Whether orders have room for a change to as many administrators as there are.
-    pub fn has_room_to_rotate(&self) -> bool {
-        has_room_for(&self.directory, &self.directory.administrators)
-    }
-
     /// Publishes the nomination of these administrators, unless the catalog has it. The order that
     /// [publishes](Self::publish) their own record then confirms them.
     pub async fn nominate(&self, authority: &dyn Authority, nominees: &Administrators) -> Result<(), Error> {
         if self.directory.open_nominations().any(|open| open.nominees == *nominees) {
             return Ok(());
-        }
-        if !has_room_for(&self.directory, nominees) {
-            return Err(Error::TooManyRotations);
         }
         let nomination = Nomination { appointment: self.directory.appointment(), nominees: nominees.clone() };
         self.publish(authority, vec![Record::Nomination(nomination)]).await

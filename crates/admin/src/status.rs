@@ -551,6 +551,11 @@ impl Judge<'_> {
                         recover` once it is back";
             self.find(Severity::Degraded, true, Some(ring), text.into());
         }
+        if ring == RingId::CATALOG && !directory.administrators.is_majority() {
+            let text = "the administrators' threshold is no majority, so after a restore some of them could undo a change \
+                        that the others made; run `keel admin rotate` with a higher one";
+            self.find(Severity::Degraded, true, Some(ring), text.into());
+        }
         if ring == RingId::CATALOG && directory.open_nominations().next().is_some() {
             let text = "a change of administrators is not finished, and its keys may have power already; run `keel admin \
                         rotate` to its end, with those keys or with the present ones";

@@ -35,6 +35,8 @@ pub struct Survey {
 pub struct RingSurvey {
     /// The longest epoch chain that any server showed, preferring one that agrees with the catalog.
     pub epoch_chain: EpochChain,
+    /// Rule O5: the chains that were left out, since retired keys have recovered them and at most f servers show them.
+    pub rivals: BTreeMap<ServerId, EpochChain>,
     /// The report of every server that has a replica of the ring, whether or not it is a member.
     pub seats: BTreeMap<ServerId, Seat>,
     pub evidence: BTreeMap<ServerId, Verified<Evidence>>,
@@ -185,19 +187,22 @@ impl<T: Transport> Operator<T> {
                 Some((*server, report.seats.iter().find(|seat| seat.ring == ring)?))
             })
         };
-        let shown = reports.values().map(|report| {
+        let shown = reports.iter().map(|(server, report)| {
             let mut epoch_chain = known.clone();
             let mut own = report.epoch_changes.iter().filter(|epoch_change| epoch_change.ring() == Ok(ring));
             _ = own.try_for_each(|epoch_change| {
                 epoch_chain.extend(verifier, std::slice::from_ref(epoch_change))
             });
-            epoch_chain
+            (*server, epoch_chain)
         });
+        let mut shown = BTreeMap::from_iter(shown);
+        let rivals = self.unconfirmed_rivals(&shown);
+        shown.retain(|server, _| !rivals.contains_key(server));
         // Stolen keys could make a longer chain, but not one that agrees with the catalog's announcement.
         let announced = self.directory.announcements.get(&ring).map(|announcement| &announcement.committee);
         let agrees_with_catalog =
             |epoch_chain: &EpochChain| announced.is_some_and(|announced| epoch_chain.agrees_with(announced));
-        let best = shown.max_by_key(|epoch_chain| {
+        let best = shown.into_values().max_by_key(|epoch_chain| {
             (agrees_with_catalog(epoch_chain), epoch_chain.committee().epoch, epoch_chain.committees().len())
         });
         let epoch_chain = best.unwrap_or_else(|| known.clone());
@@ -210,9 +215,28 @@ impl<T: Transport> Operator<T> {
                 .map(|(server, seat)| (server, Seat::new(verifier, &self.directory, &epoch_chain, seat)))
                 .collect(),
             epoch_chain,
+            rivals,
             followed: BTreeMap::new(),
             certifies: None,
         }
+    }
+
+    /// See [`RingSurvey::rivals`]. One liar with retired keys can show such a chain.
+    fn unconfirmed_rivals(&self, shown: &BTreeMap<ServerId, EpochChain>) -> BTreeMap<ServerId, EpochChain> {
+        let Some(ours) = self.directory.layouts().last().map(|it| it.catalog()) else {
+            return BTreeMap::new();
+        };
+        let is_unconfirmed = |chain: &EpochChain| {
+            let Some(recovered) = chain.committees().iter().rfind(|it| it.recovered_from.is_some()) else {
+                return false;
+            };
+            shown.values().filter(|it| it.committees().contains(recovered)).count()
+                <= ours.committee().faults()
+        };
+        let rivals = shown.iter().filter(|(_, chain)| {
+            self.directory.is_contradicted_by(chain) && chain.conflicts_with(ours) && is_unconfirmed(chain)
+        });
+        rivals.map(|(server, chain)| (*server, chain.clone())).collect()
     }
 }
 

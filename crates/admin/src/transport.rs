@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_proof::{Delegation, Hash, Height, Key, Op, ProjectId, ProvenOrder, ServerId, Time};
+use keel_proof::{Delegation, Hash, Height, Key, Op, Order, ProjectId, ProvenOrder, ServerId, Time};
 use keel_wire::admin::{Cursor, Instruction};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{Read, ToReads};
@@ -46,6 +46,10 @@ pub enum Question {
     /// Leaves a firm reservation, or an introduction, with a follower.
     Reserve(Box<ProvenOrder>),
     Read(Box<Read>),
+    /// Leaves a revocation with a server.
+    Keep(Box<Order>),
+    /// What a server has kept, with the revocations from this date on.
+    Kept(Time),
 }
 
 pub struct Heard {
@@ -61,6 +65,8 @@ impl Question {
             Self::Layout { known, nth } => Message::Consensus(ToConsensus::GetLayout { tag, known, nth }),
             Self::Holdings => Message::Reads(ToReads::GetStatus(tag)),
             Self::Reserve(proven_order) => Message::Reads(ToReads::Reserve(tag, proven_order)),
+            Self::Keep(order) => Message::Reads(ToReads::Keep(tag, order)),
+            Self::Kept(date) => Message::Reads(ToReads::GetKept(tag, date)),
             Self::Read(read) => Message::Reads(ToReads::Read(Box::new(Read { tag, ..*read }))),
             Self::AdminOrder(instruction) => Message::Consensus(ToConsensus::AdminOrder(tag, instruction)),
         }

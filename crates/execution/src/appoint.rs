@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use keel_proof::catalog::{Record, rotation_key};
+use keel_proof::limits::FEWEST_ROTATIONS;
 use keel_proof::state::Note;
 use keel_proof::{
     Committee, Hash, Order, ProvenOrder, Refusal, Request, RequestId, RingId, Ruleset, Time, VersionNumber,
@@ -44,15 +45,14 @@ impl Execution {
     /// Ends the epoch, with the last of these orders as the next committee's appointment. If the ring has that
     /// appointment already, this succeeds and ends no epoch.
     pub(crate) fn appoint(&mut self, id: RequestId, request: &Request, rotations: &[Order]) -> Step {
-        let (current, founders) = (&self.rules.committee, &self.rules.directory.founding.administrators);
+        let current = &self.rules.committee;
         let appointment = rotations.last().map(Order::digest);
         if appointment == current.appointment {
             return self.list_rotations(id, request, rotations);
         }
-        require(appointment == self.published_appointment(Generation::after(rotations))?, Refusal::Outdated)?;
-        let verdict =
-            self.rules.verifier.rotations(current.cluster, founders, current.appointment, rotations);
-        verdict.map_err(|_| Refusal::Denied)?;
+        let generation = Generation((self.left_out_of(rotations) + rotations.len()) as u64);
+        require(appointment == self.published_appointment(generation)?, Refusal::Outdated)?;
+        self.verify_rotations(current.appointment, rotations)?;
         let next = Committee { appointment, ..current.successor(self.view) };
         let retired = [self.lately_retired()?, vec![(current.appointment, self.steady_time())]].concat();
         let (last, earlier) = rotations.split_last().ok_or(Refusal::Denied)?;
@@ -68,13 +68,11 @@ impl Execution {
             return Ok(());
         }
         let listed = self.published_directory()?;
-        let Some(lacking) = rotations.get(listed.rotations.len()..).filter(|it| !it.is_empty()) else {
+        let known = listed.rotations.len().saturating_sub(self.left_out_of(rotations));
+        let Some(lacking) = rotations.get(known..).filter(|it| !it.is_empty()) else {
             return Ok(());
         };
-        let founders = &listed.founding.administrators;
-        let verdict =
-            self.rules.verifier.rotations(listed.cluster, founders, listed.appointment(), rotations);
-        verdict.map_err(|_| Refusal::Denied)?;
+        self.verify_rotations(listed.appointment(), rotations)?;
         let mut records = Vec::new();
         for (generation, order) in (listed.rotations.len() as u64 + 1..).zip(lacking) {
             let (_, administrators) = order.appointed().ok_or(Refusal::Invalid)?;
@@ -83,6 +81,21 @@ impl Execution {
         }
         require(records.iter().all(fits), Refusal::Invalid)?;
         records.iter().try_for_each(|record| self.publish(id, request, record))
+    }
+
+    /// How many changes of administrators these claim to leave out.
+    fn left_out_of(&self, rotations: &[Order]) -> usize {
+        let first = rotations.first().filter(|_| self.follows(Ruleset::FOURTH));
+        first.and_then(Order::generation).map_or(0, |generation| generation.saturating_sub(1) as usize)
+    }
+
+    fn verify_rotations(&self, known: Option<Hash>, rotations: &[Order]) -> Step {
+        // The handover's order is the last of these, and carries the others.
+        let may_be_abridged = self.follows(Ruleset::FOURTH) && rotations.len() > FEWEST_ROTATIONS;
+        require(may_be_abridged || !Order::are_abridged(rotations), Refusal::Denied)?;
+        let founders = &self.rules.directory.founding.administrators;
+        let verdict = self.rules.verifier.rotations(self.rules.committee.cluster, founders, known, rotations);
+        require(verdict.is_ok(), Refusal::Denied)
     }
 
     /// The appointments that the ring gave up within [`CATCHING_UP`], each with the time at which it did.

@@ -25,6 +25,7 @@ impl Execution {
         if current.range.continued_project() != Some(project) {
             return self.verify_proven_order(order);
         }
+        require(order.is_readable_under(current.ruleset), Refusal::Denied)?;
         let is_foretold = self.foretold()?.contains(&order.order.digest());
         let retired = self.lately_retired()?.into_iter().next().filter(|_| is_foretold);
         let earliest = retired.map_or(current.appointment, |(appointment, _)| appointment);

@@ -188,6 +188,8 @@ pub enum Notice {
     Rare(RingId, RareEvent),
     /// After [`Event::Stop`]: this server leads no ring, and nothing waits on it. A secondary has stored its states.
     SteppedDown,
+    /// This order belongs in the file beside the server's key (rule O5).
+    Kept(Box<keel_proof::Order>),
 }
 
 /// See [`Event::Counted`].

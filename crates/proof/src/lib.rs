@@ -26,6 +26,7 @@ pub use cluster::delegation::Delegation;
 pub use cluster::directory::{Directory, DirectoryFile};
 pub use cluster::document::{Document, Unreadable};
 pub use cluster::founding::{Founding, RingPlan, Role, Server, Site};
+pub use cluster::kept_orders::Rotations;
 pub use cluster::layout::Layout;
 pub use cluster::order::{
     Administrators, Command, MemberChange, NextMember, Order, Reservation, SetCap, SetOwner, Split, Takeover,

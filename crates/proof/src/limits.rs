@@ -90,3 +90,9 @@ pub const EPOCH_PAGE_BYTES: usize = 1 << 20;
 /// The largest order that a handover carries. It must fit in the request that announces the handover, beside a
 /// certificate and two committees.
 pub const HANDOVER_ORDER_BYTES: usize = ENTRY_BYTES / 4 * 3;
+
+/// How much of that the changes of administrators may take. Each has at most [`METADATA_BYTES`], so nine always fit.
+pub const CARRIED_ROTATION_BYTES: usize = HANDOVER_ORDER_BYTES - 10 * 1024;
+
+/// An order that leaves out the oldest changes of administrators carries at least this many.
+pub const FEWEST_ROTATIONS: usize = 8;

@@ -19,6 +19,7 @@ mod budget;
 mod chain;
 mod ctx;
 mod follow;
+mod kept_orders;
 mod layout;
 mod mirror;
 mod mirrors;

@@ -8,7 +8,7 @@ use keel_machine::{
     Action, Context, Event, Input, Instant, Link, Machine, Notice, Now, Part, Peer, Recovered, Ticket,
 };
 use keel_proof::content::ChunkId;
-use keel_proof::{Delegation, Directory, EpochChain, Query, RingId, Role};
+use keel_proof::{Delegation, Directory, EpochChain, Order, Query, RingId, Role};
 use keel_wire::Message;
 use keel_wire::admin::Holdings;
 use keel_wire::chunks::{ToChunks, Transfer};
@@ -17,6 +17,7 @@ use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 
 use crate::ctx::{Ctx, Shared};
+use crate::kept_orders::KeptOrders;
 use crate::layout::{Layout, take_shown};
 use crate::mirror::{Checked, Mirror};
 use crate::mirrors::Mirrors;
@@ -32,6 +33,7 @@ pub struct ReadServer {
     mirrors: Mirrors,
     layout: Layout,
     reservations: Reservations,
+    kept_orders: KeptOrders,
     shared: Shared,
     /// The most memory that the recent blocks of all rings may take together.
     block_bytes: usize,
@@ -58,6 +60,7 @@ impl ReadServer {
             mirrors: Mirrors::default(),
             layout: Layout::default(),
             reservations: Reservations::default(),
+            kept_orders: KeptOrders::default(),
             shared: Shared::new(uplink),
             block_bytes: usize::MAX,
             unstored_updates: usize::MAX,
@@ -84,6 +87,11 @@ impl ReadServer {
     /// Limits the updates whose nodes are only in memory, by checkpointing sooner, and by waiting for a late checkpoint.
     pub fn storing_after(self, unstored_updates: usize) -> Self {
         Self { unstored_updates, ..self }
+    }
+
+    /// Starts with the orders of each earlier [`Notice::Kept`].
+    pub fn having_kept(self, orders: Vec<Order>) -> Self {
+        Self { kept_orders: KeptOrders::new(orders), ..self }
     }
 
     /// Makes a mirror for each ring that this server follows even without readers.
@@ -147,6 +155,8 @@ impl ReadServer {
             | ToReads::GetStatus(_)
             | ToReads::GetSyncInfo { .. }
             | ToReads::Reserve(..)
+            | ToReads::Keep(..)
+            | ToReads::GetKept(..)
             | ToReads::ShowLayout(_) => None,
         };
         let ready = match ring.and_then(|ring| self.mirrors.get(ring)) {
@@ -232,6 +242,14 @@ impl ReadServer {
                     self.on_event(now, Event::Introduced(proven_order.clone()), out);
                 }
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
+            }
+            ToReads::Keep(tag, order) => {
+                self.kept_orders.keep_revocation(&self.topology.context, order, out);
+                return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
+            }
+            ToReads::GetKept(tag, date) => {
+                let orders = self.kept_orders.since(&self.topology.context.directory, *date);
+                return out.push(Action::Send(from, Message::Reply(*tag, Reply::KeptOrders(orders))));
             }
             ToReads::ShowLayout(proof) => return self.on_shown_layout(from, proof, out),
             ToReads::GetStatus(tag) => {
@@ -378,6 +396,7 @@ impl ReadServer {
     }
 
     fn adopt(&mut self, directory: Directory, out: &mut Vec<Action>) {
+        self.kept_orders.keep_rotations(&directory, out);
         let directory = Arc::new(directory);
         out.extend(
             [Part::Consensus, Part::Chunks]

@@ -1,10 +1,11 @@
 //! A server's folder.
 //!
 //! ```text
-//! server.toml     the operator's choices
-//! identity.key    who this server is; it outlives its data
-//! founding.keel   which cluster it belongs to, and who is in it; the server keeps this up to date
-//! data/           the store, with the voting key in its log; if lost, it is refilled from the others
+//! server.toml         the operator's choices
+//! identity.key        who this server is; it outlives its data
+//! identity.key.kept   the changes of administrators and the revocations that it has seen; it only grows
+//! founding.keel       which cluster it belongs to, and who is in it; the server keeps this up to date
+//! data/               the store, with the voting key in its log; if lost, it is refilled from the others
 //! ```
 
 use std::fs::{self, File};
@@ -12,7 +13,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use keel_proof::{Directory, DirectoryFile, Document, Founding, Hash, SecretKey, VotingKeys};
+use keel_admin::KeptFile;
+use keel_proof::{Directory, DirectoryFile, Document, Founding, Hash, Order, SecretKey, VotingKeys};
 
 use crate::{Config, Error};
 
@@ -70,6 +72,17 @@ impl Folder {
     /// that were added since the founding.
     pub fn keep(&self, directory_file: &DirectoryFile) -> Result<(), Error> {
         self.write(FOUNDING, directory_file.to_text().as_bytes())
+    }
+
+    /// Rule O5.
+    pub fn keep_order(&self, order: &Order) -> Result<(), Error> {
+        let file = KeptFile::beside(&self.0.join(IDENTITY));
+        file.append(order).map_err(|error| Error::File { path: file.path().into(), error })
+    }
+
+    pub fn kept_orders(&self) -> Result<Vec<Order>, Error> {
+        let file = KeptFile::beside(&self.0.join(IDENTITY));
+        file.read().map_err(|error| Error::File { path: file.path().into(), error })
     }
 
     pub fn config(&self) -> Result<Config, Error> {

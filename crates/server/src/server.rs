@@ -7,7 +7,7 @@ use std::time::Duration;
 use keel_machine::admission::Admission;
 use keel_machine::{BulkLast, Context, Event, Input, Machine, Now, Part, Recovered};
 use keel_net::{Endpoint, Network, Wan};
-use keel_proof::{Directory, ProvenLayout, RingId, Role, Verifier};
+use keel_proof::{Directory, Order, ProvenLayout, RingId, Role, Verifier};
 use keel_store::{Completion, Store};
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -67,6 +67,7 @@ impl Server {
             (folder.config()?, folder.identity()?, Arc::new(folder.directory()?));
         let me = directory.servers.values().find(|server| server.identity == identity.public());
         let me = me.ok_or(Error::NotListed(identity.public()))?.clone();
+        let kept = folder.kept_orders()?;
         let mut memory = config.memory(me.role);
         fit_the_process(&memory);
         let descriptors = Descriptors(usize::try_from(raise_file_limit()).unwrap_or(usize::MAX));
@@ -156,7 +157,7 @@ impl Server {
         if me.role == Role::Primary {
             world.propagation.start()?;
         }
-        let mut drivers = drivers(&world, &config, &context, &recovered, hooks.wrap.as_ref());
+        let mut drivers = drivers(&world, &config, &context, &recovered, &kept, hooks.wrap.as_ref());
         main_loop::start(sockets, drivers.remove(0), stop)?;
         drivers.into_iter().try_for_each(start_thread)?;
         network.serve(listener, Arc::new(Intake(Arc::clone(&world))));
@@ -246,6 +247,7 @@ fn machine(
     config: &Config,
     context: Context,
     recovered: &Recovered,
+    kept: &[Order],
     now: Now,
 ) -> Box<dyn Machine> {
     let memory = config.memory(context.directory.servers[&context.me].role);
@@ -260,7 +262,7 @@ fn machine(
                 .keeping_unstored(memory.late_updates()),
         ),
         Part::Reads => {
-            let read_server = keel_reads::ReadServer::new(context, recovered, now);
+            let read_server = keel_reads::ReadServer::new(context, recovered, now).having_kept(kept.to_vec());
             let read_server = read_server.keeping(memory.blocks).storing_after(memory.unstored_updates);
             Box::new(BulkLast::new(uplink, read_server))
         }
@@ -275,11 +277,12 @@ fn drivers(
     config: &Config,
     context: &Context,
     recovered: &Recovered,
+    kept: &[Order],
     wrap: Option<&Wrap>,
 ) -> Vec<Driver> {
     let driver = |part| {
         let context = Context { entropy: keel_net::entropy(), ..context.clone() };
-        let mut machine = machine(part, config, context.clone(), recovered, world.clock.now());
+        let mut machine = machine(part, config, context.clone(), recovered, kept, world.clock.now());
         if let Some(wrap) = wrap {
             machine = wrap(part, &context, recovered, machine);
         }

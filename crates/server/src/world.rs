@@ -6,7 +6,7 @@ use std::time::Duration;
 use keel_machine::admission::Admission;
 use keel_machine::{Action, Event, Input, Notice, Part, Peer, RareEvent};
 use keel_net::{Frame, Network};
-use keel_proof::{Block, Directory, Invalid, RingId, ServerId};
+use keel_proof::{Block, Directory, Invalid, Order, RingId, ServerId};
 use keel_store::Store;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::{Lane, Message};
@@ -84,6 +84,7 @@ impl World {
             Action::Notice(Notice::Catalog { epoch_chain, end_of_news }) => {
                 self.propagation.set_catalog(epoch_chain, end_of_news)
             }
+            Action::Notice(Notice::Kept(order)) => self.keep_order(order),
             Action::Notice(Notice::Recognised { .. } | Notice::Revoked(_) | Notice::Room(..)) => {}
             Action::Notice(notice) => {
                 if matches!(notice, Notice::FirstVote(RingId::CATALOG, _)) {
@@ -109,13 +110,25 @@ impl World {
     /// No machine waits for this, since the disk may hang. ⚠ It precedes any vote in a new ring, which a start could
     /// not replay without it.
     fn keep(&self, directory: Arc<Directory>) {
-        let part = if self.parts.get(Part::Consensus).is_some() { Part::Consensus } else { Part::Reads };
-        let folder = self.folder.clone();
-        self.store.write_beside(part, move || {
+        self.write_to_folder(move |folder| {
             if let Err(error) = folder.keep(&directory.directory_file()) {
                 tracing::error!("{error}; after a restart, this server may not know its peers");
             }
         });
+    }
+
+    fn keep_order(&self, order: Box<Order>) {
+        self.write_to_folder(move |folder| {
+            if let Err(error) = folder.keep_order(&order) {
+                tracing::error!("{error}; after a restart, this server cannot show that order to a recovery");
+            }
+        });
+    }
+
+    fn write_to_folder(&self, write: impl FnOnce(Folder) + Send + 'static) {
+        let part = if self.parts.get(Part::Consensus).is_some() { Part::Consensus } else { Part::Reads };
+        let folder = self.folder.clone();
+        self.store.write_beside(part, move || write(folder));
     }
 
     fn send(&self, peers: impl IntoIterator<Item = Peer>, message: &Message) {

@@ -452,9 +452,7 @@ fn a_proof_from_while_the_clocks_were_ahead_refuses_no_later_administrators() {
 }
 
 /// The forged epoch has the number of the true one, so a fence for it would stop the catalog.
-// Known issue OP44b.
 #[test]
-#[should_panic(expected = "a sound catalog is planned for recovery")]
 fn o5_retired_keys_and_a_liar_do_not_get_a_sound_catalog_recovered() {
     use keel_wire::reply::Reply;
 

@@ -57,6 +57,10 @@ pub enum ToReads {
     /// From a server that was refused as unlisted, and calls as a client: the layout that lists it (rule R5). It has no
     /// answer.
     ShowLayout(Box<keel_proof::LayoutProof>),
+    /// From an operator: keep this revocation (rule O5). Answered as `GetStatus` is.
+    Keep(Tag, Box<keel_proof::Order>),
+    /// From an operator: show the changes of administrators that you have kept, and the revocations from this date on.
+    GetKept(Tag, Time),
 }
 
 /// A client's query, with the conditions that the answer must meet.
@@ -189,6 +193,8 @@ impl ToReads {
             | Self::GetStatus(_)
             | Self::GetSyncInfo { .. }
             | Self::Reserve(..)
+            | Self::Keep(..)
+            | Self::GetKept(..)
             | Self::ShowLayout(_) => Lane::Batches,
             Self::ReadChunk { .. } => Lane::Bulk,
             Self::Attested { .. } => Lane::Votes,

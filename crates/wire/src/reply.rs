@@ -62,6 +62,8 @@ pub enum Reply {
     Kept(Wait),
     /// The answer to `GetLayout`.
     Layout(Option<keel_proof::LayoutProof>),
+    /// The answer to `GetKept`.
+    KeptOrders(Vec<keel_proof::Order>),
 }
 
 /// What a server that is short of room tells a client.

@@ -21,13 +21,13 @@ use keel_proof::catalog::{Record, project_key, reconciled_key, removals_key};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::reconciliation::{Reconciled, Reconciliation, Register, Registered, Repair};
 use keel_proof::{
-    Answer, Command, Committee, Epoch, Found, Header, Height, Key, Listed, Op, Order, ProjectId, Query,
-    Refusal, RingId, Time,
+    Answer, Command, Committee, Epoch, Found, Header, Height, Key, Listed, Op, Order, ProjectId, PublicKey,
+    Query, Refusal, RingId, Time,
 };
 use keel_wire::reads::Read;
 use keel_wire::reply::Reply;
 
-use self::repairs::{Records, path_of, repairs};
+use self::repairs::{Records, path_of, repairs, unsigned_revocations};
 use crate::moves::POLL;
 use crate::{Authority, Error, Operator, Question, RingSurvey, Survey, Transport};
 
@@ -44,6 +44,8 @@ pub struct Outstanding {
     pub unread: BTreeSet<RingId>,
     /// The rings that are still provisional. The catalog may be one.
     pub provisional: BTreeSet<RingId>,
+    /// The users whom some ring has revoked, and the catalog has not.
+    pub unsigned: BTreeSet<PublicKey>,
 }
 
 impl<T: Transport> Operator<T> {
@@ -82,7 +84,8 @@ impl<T: Transport> Operator<T> {
             if !catalog.committee().is_provisional
                 || outstanding.unread.iter().all(|it| passed_over.contains(it))
             {
-                self.repair(authority, catalog, &registers, &outstanding.unread).await?;
+                outstanding.unsigned =
+                    self.repair(authority, catalog, &registers, &outstanding.unread).await?;
                 survey = self.reopen(&read).await;
             }
         }
@@ -108,14 +111,14 @@ impl<T: Transport> Operator<T> {
         self.directory.passed_over().any(|it| it == ring || it == ring.founded())
     }
 
-    /// Step 4.
+    /// Step 4. Returns [`Outstanding::unsigned`].
     async fn repair(
         &self,
         authority: &dyn Authority,
         catalog: &RingSurvey,
         registers: &[(Committee, Vec<Registered>)],
         unread: &BTreeSet<RingId>,
-    ) -> Result<(), Error> {
+    ) -> Result<BTreeSet<PublicKey>, Error> {
         let &Committee { era, is_provisional, .. } = catalog.committee();
         let entries = Vec::from_iter(registers.iter().flat_map(|(_, entries)| entries));
         let mut records = self.records_of_users(catalog, &entries).await?;
@@ -138,12 +141,13 @@ impl<T: Transport> Operator<T> {
         }
         let order = |some: &[Repair]| Command::Reconcile(Reconciliation { era, repairs: some.to_vec() });
         let signed = self.proven_orders(authority, repairs.chunks(REPAIRS_AN_ORDER).map(order))?;
-        self.submit_repairs(catalog, signed.into_iter().map(|it| it.order).collect()).await
+        self.submit_repairs(catalog, signed.into_iter().map(|it| it.order).collect()).await?;
+        Ok(unsigned_revocations(&records, &entries))
     }
 
     /// A recovered catalog takes no order until it has its administrators' records again.
     pub async fn restore_administrators(&self) -> Result<(), Error> {
-        Ok(self.submit_patiently(Op::Appoint(self.directory.rotations.values().cloned().collect())).await?)
+        Ok(self.submit_patiently(Op::Appoint(self.directory.carried_rotations())).await?)
     }
 
     async fn submit_repairs(&self, catalog: &RingSurvey, orders: Vec<Order>) -> Result<(), Error> {

@@ -1,12 +1,12 @@
 //! Works out what the catalog must write so that it agrees with the rings' registers (rule W17). It does no IO.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keel_proof::catalog::{Project, Record, project_key, removal_key};
 use keel_proof::group::Membership;
 use keel_proof::reconciliation::{Registered, RegisteredProject, Repair};
 use keel_proof::removal::{Progress, Removal};
-use keel_proof::{Committee, ProjectId, Version, VersionNumber, catalog};
+use keel_proof::{Committee, ProjectId, PublicKey, Version, VersionNumber, catalog};
 
 /// The latest version of some of the catalog's records, by path. `None` is a delete.
 #[derive(Default)]
@@ -140,12 +140,20 @@ fn award_names(catalog: &Records, projects: &mut Projects) -> BTreeMap<String, P
     holders
 }
 
-/// The record that takes away a right which a ring has taken away, and the catalog still gives.
+/// The users whom some ring has revoked and the catalog has not. A stolen ring could name anyone, so no repair follows from
+/// that: see [`crate::Operator::signed_revocations`].
+pub(super) fn unsigned_revocations(catalog: &Records, entries: &[&Registered]) -> BTreeSet<PublicKey> {
+    let is_enrolled = |key: &PublicKey| matches!(catalog.get(&catalog::user_key(key).path), Some(Record::User(it)) if !it.revoked);
+    let keys = entries.iter().filter_map(|entry| match entry {
+        Registered::Revocation(key) => Some(*key),
+        _ => None,
+    });
+    keys.filter(is_enrolled).collect()
+}
+
+/// The record that ends a membership which a ring has ended, and the catalog still has.
 fn lost_right(catalog: &Records, entry: &Registered) -> Option<Record> {
     match (entry, catalog.get(&path_of(entry)?)?) {
-        (Registered::Revocation(_), Record::User(user)) => {
-            Some(Record::User(catalog::User { revoked: true, ..user.clone() }))
-        }
         (Registered::LostRemoval(_), Record::Membership(listed)) => {
             Some(Record::Membership(Membership { is_member: false, ..*listed }))
         }
@@ -177,7 +185,7 @@ fn rename(catalog: &Records, name: &str, removed: &[&Project], holder: Option<&P
 #[cfg(test)]
 mod tests {
     use keel_proof::catalog::Restoration;
-    use keel_proof::{PublicKey, RingId, RingPlan, SiteId};
+    use keel_proof::{RingId, RingPlan, SiteId};
 
     use super::*;
 
@@ -273,15 +281,14 @@ mod tests {
         assert_eq!(of(reopened(&renamed, 1)), [begun, named(&renamed), None]);
     }
 
-    // Known issue JA3.
     #[test]
-    #[should_panic(expected = "a ring's word alone revoked a user")]
     fn w17_a_revocation_that_no_administrator_signed_is_not_written() {
         let user =
             Record::User(catalog::User { key: PublicKey([1; 32]), name: "ada".into(), revoked: false });
         let catalog = Records([(user.key().path, (VersionNumber(1), Some(user)))].into());
         let (stolen, _) = ring(2, false, entry(&project(2), 1, true));
         let register = vec![Registered::Revocation(PublicKey([1; 32]))];
+        assert_eq!(unsigned_revocations(&catalog, &[&register[0]]), [PublicKey([1; 32])].into());
         assert_eq!(repairs(&catalog, true, &[(stolen, register)]), [], "a ring's word alone revoked a user");
     }
 }

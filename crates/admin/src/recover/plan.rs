@@ -75,7 +75,8 @@ impl<T: Transport> Operator<T> {
         due.map(|(id, ring)| (*id, self.plan_ring(&mut planner, &survey, ring, lost))).collect()
     }
 
-    /// Rule O5: whether this is the catalog, and administrators whom we know to be retired have recovered it.
+    /// Rule O5: whether this is the catalog, and only a recovery can give it our administrators. Either retired ones have
+    /// recovered it, or it lacks a change that someone has kept.
     pub fn has_lost_a_rotation(&self, ring: &RingSurvey) -> bool {
         let committee = ring.committee();
         // Retired keys could make the epoch up, and have one liar show it.
@@ -83,7 +84,10 @@ impl<T: Transport> Operator<T> {
             self.directory.lists(it)
                 && ring.seats.get(&it.server).is_some_and(|seat| seat.epoch == committee.epoch)
         };
-        self.directory.is_before_a_lost_rotation(&ring.epoch_chain)
+        let lacks_one = committee.ring == RingId::CATALOG
+            && self.directory.is_ahead_of_the_catalog()
+            && self.directory.has_retired_administrators_of(committee);
+        (lacks_one || self.directory.is_before_a_lost_rotation(&ring.epoch_chain))
             && committee.members.iter().filter(is_in_it).count() >= committee.quorum()
     }
 
@@ -94,6 +98,12 @@ impl<T: Transport> Operator<T> {
         found: &RingSurvey,
         lost: &[ServerId],
     ) -> Result<Recovery, Error> {
+        // Rule O5. That chain may be true, and have saves which a recovery of ours would drop.
+        let doubters =
+            self.directory.server_names(found.rivals.keys().copied().filter(|it| !lost.contains(it)));
+        if !doubters.is_empty() {
+            return Err(Error::RivalCatalog(doubters));
+        }
         let old = found.committee();
         let (ring, mut keyless) = (old.ring, found.keyless(lost));
         let survivors = [found.survivors(lost), survey.unaware_members(found, lost)].concat();

@@ -36,11 +36,13 @@ fn put_back(cluster: &Installation, name: &str) {
 
 pub fn restore(cluster: &mut Installation) {
     OLD.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
-    for name in OLD {
-        put_back(cluster, name);
-        fs::write(cluster.path(name).join("data/restored"), "").unwrap();
-        cluster.start(name);
-    }
+    OLD.iter().for_each(|name| start_from_backup(cluster, name));
+}
+
+pub fn start_from_backup(cluster: &mut Installation, name: &str) {
+    put_back(cluster, name);
+    fs::write(cluster.path(name).join("data/restored"), "").unwrap();
+    cluster.start(name);
 }
 
 fn restore_and_recover(cluster: &mut Installation, options: &[&str]) {
@@ -345,7 +347,7 @@ fn a_profile_that_knows_of_a_lost_rotation_retires_the_old_keys_again() {
     succeeds(&mut cluster.keel("bo", &["admin", "users"]));
     succeeds(&mut cluster.keel("una", &["project", "ls"]));
     restore(&mut cluster);
-    succeeds(&mut cluster.keel("ann.backup", &["admin", "--yes", "--key", "bo/user.key", "recover"]));
+    crate::lost_rotations::unaware(&cluster, &["recover"]);
     let (has_succeeded, said) = cluster.finish(cluster.begin(&["recover"]), None);
     assert!(has_succeeded, "{said}");
     eventually("it is published", || directory_of(&cluster, "a-1").administrators.keys.len() == 2);

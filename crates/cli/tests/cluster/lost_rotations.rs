@@ -1,26 +1,36 @@
-//! Rule O5: administrators who do not know of a change of administrators have recovered a catalog that has lost it.
+//! Rule O5's way out: a catalog has lost a change of administrators, and so have its signers' files. They have then recovered it
+//! under the retired keys.
 
 use std::fs;
+use std::process::Command;
 
 use rustix::process::Signal;
 
 use crate::harness::{eventually, fails, succeeds};
-use crate::lost_layout::{backed_up, directory_of, restore};
+use crate::lost_layout::{backed_up, directory_of, restore, start_from_backup};
+use crate::set_aside::has_set_aside;
 use crate::site_by_site::Installation;
 
-/// An order from the profile that knows only what the backups have.
-fn unaware(cluster: &Installation, arguments: &[&str]) {
-    succeeds(cluster.keel("ann.backup", &["admin", "--yes", "--key", "bo/user.key"]).args(arguments));
+/// An order from a profile and a key that know only what the backups have.
+pub fn from_the_backups(cluster: &Installation, arguments: &[&str]) -> Command {
+    fs::copy(cluster.path("bo/user.key"), cluster.path("ann.backup/bo.key")).unwrap();
+    let mut command = cluster.keel("ann.backup", &["admin", "--yes", "--key", "ann.backup/bo.key"]);
+    command.args(arguments);
+    command
+}
+
+pub fn unaware(cluster: &Installation, arguments: &[&str]) {
+    succeeds(&mut from_the_backups(cluster, arguments));
 }
 
 /// Cy has been retired since the backups, in the first of two changes, and Eve has been revoked.
-fn restored() -> Installation {
+pub fn restored() -> Installation {
     let mut cluster = rotated_since_the_backups(Installation::running());
     restore(&mut cluster);
     cluster
 }
 
-fn rotated_since_the_backups(cluster: Installation) -> Installation {
+pub fn rotated_since_the_backups(cluster: Installation) -> Installation {
     succeeds(&mut cluster.order(&["invite", "eve"]));
     succeeds(&mut cluster.keel("eve", &["login", "eve.invite"]));
     let cluster = backed_up(cluster);
@@ -34,7 +44,7 @@ fn rotated_since_the_backups(cluster: Installation) -> Installation {
     cluster
 }
 
-fn is_mended(cluster: &Installation) {
+pub fn is_mended(cluster: &Installation) {
     eventually("it is published", || directory_of(cluster, "a-1").administrators.keys.len() == 2);
     succeeds(&mut cluster.keel("una", &["accept-loss"]));
     succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
@@ -81,9 +91,9 @@ fn servers_that_a_quorum_needs_count_once_the_present_administrators_have_added_
 #[test]
 fn a_repeated_change_takes_the_place_of_a_lost_one_if_it_gives_nobody_else_a_say() {
     let cluster = restored();
-    let [ann, second] = ["ann", "bo"].map(|person| cluster.key_of(person));
+    let [ann, second, third] = ["ann", "bo", "cy"].map(|person| cluster.key_of(person));
     unaware(&cluster, &["recover"]);
-    unaware(&cluster, &["rotate", "--threshold", "1", &ann, &second]);
+    unaware(&cluster, &["rotate", "--threshold", "2", &ann, &second, &third]);
     fails(&mut cluster.order(&["recover"]), 5, "have them run it again");
     unaware(&cluster, &["rotate", "--threshold", "2", &ann, &second]);
     let (has_succeeded, said) = cluster.finish(cluster.begin(&["recover"]), None);
@@ -164,13 +174,10 @@ fn rings_that_kept_the_change_take_a_revocation(is_repeated: bool) {
     restore(&mut cluster);
     unaware(&cluster, &["recover", "--ring", "0,1,3,5,7", "--pass-over", "2,4,6,8"]);
     let keys = ["ann", "bo"].map(|person| cluster.key_of(person));
-    let mut rotate = cluster.keel("ann.backup", &["admin", "--yes", "--key", "bo/user.key", "rotate"]);
+    let mut rotate = from_the_backups(&cluster, &["rotate", "--threshold", "2", &keys[0], &keys[1]]);
+    fails(&mut rotate, 5, "may know of a `rotate` that the catalog has lost: 2,4,6,8");
     if is_repeated {
-        fails(
-            rotate.args(["--threshold", "2"]).args(keys),
-            5,
-            "retired keys can still take those rings over",
-        );
+        fails(rotate.args(["--pass-over", "2,4,6,8"]), 5, "retired keys can still take those rings over");
     }
     second.iter().for_each(|name| cluster.start(name));
     // It may end before those servers have heard of the catalog's new era.
@@ -180,6 +187,9 @@ fn rings_that_kept_the_change_take_a_revocation(is_repeated: bool) {
         let said = cluster.order(&["revoke", "una"]).output().unwrap().stdout;
         String::from_utf8_lossy(&said).contains("Every ring has certified the revocation")
     });
+    if !is_repeated {
+        succeeds(&mut cluster.order(&["rotate", "--threshold", "1", &keys[0]]));
+    }
 }
 
 #[test]
@@ -266,4 +276,49 @@ fn two_members_with_the_dropped_history_do_not_hide_the_catalog_that_saves() {
     // Without --yes, a wrong plan is not carried out.
     let mut recover = cluster.keel("ann", &["admin", "recover", "--lost", "c-1"]);
     fails(&mut recover, 5, "give those to `keel admin add`");
+}
+
+#[test]
+fn a_user_who_saw_only_the_first_of_two_lost_changes_follows_a_recovery_that_its_administrators_sign() {
+    let mut cluster = backed_up(Installation::running());
+    let [ann, second, third] = ["ann", "bo", "di"].map(|person| cluster.key_of(person));
+    succeeds(&mut cluster.order(&["rotate", "--threshold", "2", &ann, &second]));
+    succeeds(&mut cluster.keel("una", &["project", "ls"]));
+    let wider = ["rotate", "--threshold", "2", &ann, &second, &third];
+    succeeds(&mut cluster.order(&wider));
+    restore(&mut cluster);
+    unaware(&cluster, &["recover"]);
+    unaware(&cluster, &wider);
+    succeeds(&mut cluster.order(&["recover"]));
+    succeeds(&mut cluster.keel("una", &["accept-loss"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+}
+
+#[test]
+fn a_member_that_knew_of_the_lost_change_sets_its_saves_aside_and_votes_again() {
+    let mut cluster = backed_up(Installation::running());
+    succeeds(&mut cluster.order(&[
+        "rotate",
+        "--threshold",
+        "2",
+        &cluster.key_of("ann"),
+        &cluster.key_of("bo"),
+    ]));
+    // Server d-1 must sign the save.
+    cluster.stop("a-1", Signal::TERM);
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+    fs::write(cluster.path("f"), "since the backups").unwrap();
+    succeeds(&mut cluster.keel("una", &["cp", "f", "keel://p/f"]));
+    ["b-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::TERM));
+    ["a-1", "b-1", "c-1"].iter().for_each(|name| start_from_backup(&mut cluster, name));
+    unaware(&cluster, &["recover", "--lost", "d-1"]);
+    succeeds(&mut cluster.order(&["recover", "--lost", "d-1"]));
+    succeeds(&mut cluster.keel("ann", &["accept-loss"]));
+    cluster.start("d-1");
+    cluster.await_all_well();
+    eventually("it is set aside", || has_set_aside(&cluster, "d-1", "since the backups"));
+    // Its log now has a recovery by keys that its checkpoint knows to be retired.
+    cluster.stop("d-1", Signal::KILL);
+    cluster.start("d-1");
+    cluster.await_all_well();
 }

@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_admin::Grounds;
 use keel_client::Profile;
 use keel_proof::catalog::Record;
+use keel_proof::limits::ENTRY_BYTES;
 use keel_proof::{Administrators, Committee, Endorsement, EpochChange, Header, QuorumCert};
 use keel_proof::{
     Command, Document, Epoch, Hash, OfferedKey, Op, Order, ProvenOrder, PublicKey, RingId, VersionNumber,
@@ -372,7 +373,7 @@ impl Installation {
 fn nobody_signs_on_the_grounds_of_another_catalog_than_their_profile_knows() {
     let cluster = Installation::running();
     let founded = Profile::open(cluster.path("ann")).unwrap().directory().clone();
-    let successors = ["ann", "bo", "cy", "di"].map(|person| cluster.key_of(person));
+    let successors = ["ann", "bo", "cy"].map(|person| cluster.key_of(person));
     let rotate = [&["rotate", "--threshold", "2"][..], &successors.each_ref().map(String::as_str)].concat();
     succeeds(&mut cluster.order(&rotate));
     succeeds(&mut cluster.keel("cy", &["admin", "users"]));
@@ -497,20 +498,20 @@ fn a_client_follows_no_recovery_under_a_change_of_administrators_that_was_never_
 #[test]
 fn o4_nobody_confirms_administrators_whose_nomination_the_catalog_has_not_published() {
     let cluster = Installation::running();
-    let keys = ["ann", "bo", "cy", "di"].map(|person| cluster.key_of(person));
-    let rotate_to = |count| {
-        [vec!["rotate", "--threshold", "2"], keys[..count].iter().map(String::as_str).collect()].concat()
-    };
+    let keys = ["di", "ann", "cy", "bo"].map(|person| cluster.key_of(person));
+    let rotate_to =
+        |first: usize| ["rotate", "--threshold", "2", &keys[first], &keys[first + 1], &keys[first + 2]];
     let appointing = |administrators: Administrators| {
         move |order: &mut Order| {
             records(order)
                 .for_each(|it| *it = (VersionNumber(1), Record::Administrators(administrators.clone())))
         }
     };
-    let nominees = Administrators { keys: keys.iter().map(|it| it.parse().unwrap()).collect(), threshold: 2 };
+    let nominees =
+        Administrators { keys: keys[..3].iter().map(|it| it.parse().unwrap()).collect(), threshold: 2 };
     let refusal = "does not prove that the catalog has published their nomination";
 
-    let mut job = cluster.begin(&rotate_to(4));
+    let mut job = cluster.begin(&rotate_to(0));
     let nomination = job.next_file().unwrap();
     fails(cluster.sign_forged(&nomination, appointing(nominees)).arg("--unproven"), 1, refusal);
     cluster.await_all_well();
@@ -533,7 +534,7 @@ fn o4_nobody_confirms_administrators_whose_nomination_the_catalog_has_not_publis
         !status.status.success() && said.contains("a change of administrators is not finished"),
         "{said}"
     );
-    succeeds(&mut cluster.order(&rotate_to(3)));
+    succeeds(&mut cluster.order(&rotate_to(1)));
     cluster.await_all_well();
 }
 
@@ -569,7 +570,7 @@ fn a_dismissed_managers_invitations_are_not_listed() {
 #[test]
 fn nobody_signs_an_order_that_could_be_kept_for_later() {
     let cluster = Installation::running();
-    let successors = ["ann", "bo", "cy", "di"].map(|person| cluster.key_of(person));
+    let successors = ["ann", "bo", "di"].map(|person| cluster.key_of(person));
     let rotate = [&["rotate", "--threshold", "2"][..], &successors.each_ref().map(String::as_str)].concat();
     let file = cluster.begin(&rotate).next_file().unwrap();
     fails(&mut cluster.sign_forged(&file, |order| order.planned = order.planned + YEAR), 1, "yet to come");
@@ -809,24 +810,43 @@ fn a_server_whose_address_changes_gets_files_that_have_the_new_one() {
 }
 
 #[test]
-fn a_change_of_administrators_that_leaves_no_room_for_orders_is_refused_whole() {
+fn the_administrators_can_change_more_often_than_an_order_has_room_for() {
     let mut cluster = Installation::running();
-    cluster.add(&["b-2"]);
-    let people = Vec::from_iter((0..20).map(|nth| format!("k{nth}")));
+    cluster.add(&["b-2", "c-2", "d-2"]);
+    let people = Vec::from_iter((0..24).map(|nth| format!("k{nth}")));
     let keys = Vec::from_iter(people.iter().map(|person| cluster.key_of(person)));
-    let order = |words: &[&str]| {
-        let mut command = cluster.admin(words);
-        command.arg("--key=bo/user.key").args(people.iter().map(|person| format!("--key={person}/user.key")));
+    let order = |cluster: &Installation, words: &[&str]| {
+        let mut command = cluster.order(words);
+        command.args(people.iter().map(|person| format!("--key={person}/user.key")));
         command
     };
-    let rotate = || order(&["rotate", "--threshold", "20"]).args(&keys).output().unwrap();
-    // A ring that is slow to answer makes a run end with 5, and takes the change with the next.
-    let refusal = std::iter::repeat_with(rotate).take(40).find(|it| it.status.code() == Some(2)).unwrap();
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("nothing was changed"), "{refusal:?}");
-    succeeds(&mut order(&["announce"]));
-    succeeds(&mut order(&["replace", "b-1"]));
-    // A key that cannot be rotated out can still lose its rights in projects.
-    assert!(succeeds(&mut order(&["revoke", &keys[19]])).contains("still count towards orders"));
+    let directory = |cluster: &Installation| Profile::open(cluster.path("ann")).unwrap().directory().clone();
+    while encode(&Vec::from_iter(directory(&cluster).rotations.values())).len() <= ENTRY_BYTES {
+        // A ring that is slow to answer makes a run end with 5, and takes the change with the next.
+        let run = order(&cluster, &["rotate", "--threshold", "24"]).args(&keys).output().unwrap();
+        assert!(matches!(run.status.code(), Some(0 | 5)), "{run:?}");
+    }
+    fails(&mut order(&cluster, &["revoke", &keys[23]]), 2, "keel admin rotate");
+    succeeds(order(&cluster, &["rotate", "--threshold", "23"]).args(&keys[..23]));
+    succeeds(&mut order(&cluster, &["revoke", &keys[23]]));
+    succeeds(&mut order(&cluster, &["replace", "b-1"]));
+    ["c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    succeeds(&mut order(&cluster, &["recover", "--lost", "c-1,d-1"]));
+
+    // A newcomer follows each chain from the founding.
+    succeeds(&mut order(&cluster, &["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+    succeeds(&mut cluster.keel("una", &["cp", "cluster.toml", "keel://p/f"]));
+
+    let directory = directory(&cluster);
+    let (carried, founders) = (directory.carried_rotations(), &directory.founding.administrators);
+    let convinces = |known, rotations: &[Order]| {
+        keel_proof::Verifier::default().rotations(directory.cluster, founders, known, rotations).is_ok()
+    };
+    assert!(convinces(Some(carried[0].digest()), &carried));
+    assert!(!convinces(None, &carried) && !convinces(carried[0].appointment, &carried));
+    assert!(!convinces(directory.appointment(), &carried[carried.len() - 7..]));
 }
 
 #[test]

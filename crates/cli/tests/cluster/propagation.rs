@@ -540,8 +540,7 @@ fn a_ring_that_is_founded_after_a_rotation_follows_a_catalog_that_the_retired_ke
     ["b-1", "c-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1"]));
     let keys = ADMINISTRATORS.map(|person| cluster.key_of(person));
-    succeeds(&mut cluster.order(&["rotate", "--threshold", "1", &keys[0], &keys[1], &keys[2]]));
-    cluster.threshold = 1;
+    succeeds(&mut cluster.order(&["rotate", "--threshold", "2", &keys[0], &keys[1], &keys[2]]));
 
     // With seven sites there are rings of seven.
     cluster.sites.extend(["e", "f", "g"]);

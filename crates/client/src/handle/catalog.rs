@@ -431,7 +431,7 @@ impl User {
         self.client.refresh_layout().await?;
         let is_catalog = into.meets(ProjectId::CATALOG);
         let epochs = if is_catalog { Vec::new() } else { self.client.catalog_epoch_changes() };
-        let appoint = Op::Appoint(self.client.directory().rotations.values().cloned().collect());
+        let appoint = Op::Appoint(self.client.directory().carried_rotations());
         // These requests are rationed, and a ring seldom lacks more than the newest change.
         let newest = Vec::from_iter(epochs.last().cloned());
         match self.appoint_after(into, newest, appoint.clone()).await {

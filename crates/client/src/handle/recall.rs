@@ -36,11 +36,11 @@ impl Client {
         self.driver().cluster_view(|cluster_view| cluster_view.amend(Arc::new(new)));
     }
 
-    /// Rule O5: see [`keel_proof::Directory::take_repeated_rotations`].
-    pub fn take_repeated_rotations(&self, rotations: &[Order]) {
+    /// Rule O5: see [`keel_proof::Directory::take_rotations`].
+    pub fn take_rotations(&self, rotations: &[Order]) {
         let _records = lock(&self.0.records);
         let mut new = (*self.directory()).clone();
-        new.take_repeated_rotations(rotations);
+        new.take_rotations(rotations);
         self.driver().cluster_view(|cluster_view| cluster_view.amend(Arc::new(new)));
     }
 

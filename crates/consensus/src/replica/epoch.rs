@@ -23,13 +23,19 @@ impl Replica {
         ctx: &mut Ctx,
         epoch_changes: &[EpochChange],
     ) -> Result<(), Invalid> {
-        let old = self.pbft.committee().epoch;
         let mut extended = self.epoch_chain.clone();
-        let verdict = extended.extend(&ctx.context.verifier, epoch_changes);
+        let verdict = extended.follow(&ctx.context.verifier, &ctx.context.directory, epoch_changes);
+        self.take_epoch_chain(ctx, extended);
+        verdict
+    }
+
+    /// Enters the newest epoch of a chain that goes on from ours, or replaces it (rule O5).
+    pub(super) fn take_epoch_chain(&mut self, ctx: &mut Ctx, extended: EpochChain) {
+        let old = self.pbft.committee().epoch;
         self.set_aside_what_is_cut_by(ctx, &extended);
         self.epoch_chain = extended;
         let new = self.epoch_chain.since(old).to_vec();
-        let Some(last) = new.last() else { return verdict };
+        let Some(last) = new.last() else { return };
         ctx.rare(self.ring(), RareEvent::EnteredEpoch);
         for epoch_change in &new {
             ctx.log(self.ring(), ReplicaRecord::EpochChange(epoch_change.clone()));
@@ -53,6 +59,9 @@ impl Replica {
             // Rule S7.
             self.set_dropped_state_aside(ctx, split.last_header().epoch);
             self.log_and_pin(ctx);
+        } else if self.epoch_chain.committee_at(self.blocks.last().header.epoch).is_none() {
+            // Rule O5. Nobody could verify our state with this chain.
+            self.set_dropped_state_aside(ctx, committee.epoch);
         }
         self.redirect_moved_requests(ctx);
         // Every certificate that we know is of an epoch that has now ended. One above that end is lost to a recovery,
@@ -64,7 +73,6 @@ impl Replica {
         }
         let ((), certificates) = self.run_pbft(ctx, |pbft, ctx| pbft.resume(ctx, true));
         assert!(certificates.is_empty(), "a new epoch has no votes to count");
-        verdict
     }
 
     /// Rule F6: if the ring has certified a header of this epoch, and did not go on from our final header to get there, has

@@ -62,8 +62,9 @@ impl Replica {
     pub fn apply_order(&mut self, ctx: &mut Ctx, instruction: Instruction) -> Result<(), Invalid> {
         let Instruction { proven_order, mut epoch_changes, prepared, .. } = instruction;
         let (verifier, directory) = (&ctx.context.verifier, &ctx.context.directory);
-        // The ring may have heard of new administrators before the directory has.
-        let known = self.pbft.committee().appointment;
+        // Either may have heard of new administrators first. A joiner knows only the ring's founders.
+        let is_behind = directory.has_retired_administrators_of(self.pbft.committee());
+        let known = if is_behind { directory.appointment() } else { self.pbft.committee().appointment };
         let command = verifier.order_under(directory, known, &proven_order)?.into_inner().clone();
         // Rule E8. The order comes again with the next page.
         if EpochChange::is_full_page(&epoch_changes) {

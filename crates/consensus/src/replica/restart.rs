@@ -207,7 +207,14 @@ impl Replica {
                 ReplicaRecord::QuorumCert(quorum) => self.recover_quorum_cert(ctx, quorum),
                 ReplicaRecord::EpochChange(epoch_change) => {
                     self.note_unheld_lock();
-                    _ = self.follow(ctx, &[epoch_change]);
+                    let logged = [epoch_change];
+                    // Rule O5. We logged a recovery by retired keys only once their successors had vouched for it.
+                    if self.follow(ctx, &logged).is_err()
+                        && let Some(replaced) =
+                            self.epoch_chain.by_retired_keys(&ctx.context.verifier, &logged)
+                    {
+                        self.take_epoch_chain(ctx, replaced);
+                    }
                 }
                 ReplicaRecord::Evidence(evidence) => _ = self.on_evidence(ctx, *evidence),
                 ReplicaRecord::Joining(proven_order) => self.membership.hold(*proven_order),

@@ -177,6 +177,7 @@ fn to_reads(message: &ToReads) -> Row {
         ToReads::Attested { ring, epoch, .. } => from(Member(*ring, *epoch), SMALL).answers(Attestation),
         ToReads::GetSyncInfo { .. } => from(Primary, SMALL).asks(SyncInfo).causes(A_CERTIFICATE),
         ToReads::Reserve(..) => from(Client, SMALL).causes(A_PAGE),
+        ToReads::Keep(..) | ToReads::GetKept(..) => from(Client, SMALL).causes(AN_OPERATION),
         ToReads::ShowLayout(_) => from(Client, LARGE),
         // A primary follows no ring but the catalog.
         ToReads::Mirror { ring: RingId::CATALOG, message } => to_mirror(Server, message),

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::balance::Policy;
 use crate::catalog::{Announcement, Nomination, Record, announcement_key, in_runs, reconciled_key};
+use crate::limits::CARRIED_ROTATION_BYTES;
 use crate::{
     Administrators, ClusterId, Command, Committee, Document, EpochChain, Founding, Hash, Invalid, Key, Order,
     Time,
@@ -221,6 +222,10 @@ impl Directory {
             | Record::Group(_)
             | Record::Membership(_) => return,
         }
+        // Rule O5: the catalog's record of its administrators may be from before a change that it has lost.
+        if let Some((_, latest)) = self.rotations.values().last().and_then(Order::appointed) {
+            self.administrators = latest.clone();
+        }
         self.amendments.insert(record.key(), record);
         self.on_layout_changed();
     }
@@ -338,6 +343,20 @@ impl Directory {
     /// What each ring's [`Committee::appointment`] should be.
     pub fn appointment(&self) -> Option<Hash> {
         self.rotations.values().last().map(Order::digest)
+    }
+
+    /// The changes of administrators that an order carries: all, or as many of the latest as leave it room in a handover.
+    pub fn carried_rotations(&self) -> Vec<Order> {
+        let (mut carried, mut bytes) = (Vec::new(), 0);
+        for rotation in self.rotations.values().rev() {
+            bytes += crate::encode(rotation).len();
+            if bytes > CARRIED_ROTATION_BYTES {
+                break;
+            }
+            carried.push(rotation.clone());
+        }
+        carried.reverse();
+        carried
     }
 
     /// The [`Self::appointment`] of a new directory that these records have amended.

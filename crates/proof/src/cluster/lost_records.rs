@@ -127,17 +127,24 @@ impl Directory {
                 .is_ok()
     }
 
-    /// Takes these changes in place of ours, if they appoint our administrators again. The directory's file does not have that.
-    pub fn take_repeated_rotations(&mut self, rotations: &[Order]) {
-        if self.is_appointed_again_by(rotations) {
-            for (generation, order) in (1..).zip(rotations) {
+    /// Takes these changes of administrators, from the founders on, if they go on from ours or appoint ours again. The
+    /// directory's file does not have that.
+    pub fn take_rotations(&mut self, rotations: &[Order]) {
+        let (verifier, founders) = (Verifier::default(), &self.founding.administrators);
+        if verifier.rotations(self.cluster, founders, self.appointment(), rotations).is_ok()
+            || self.is_appointed_again_by(rotations)
+        {
+            for order in rotations {
+                let generation = order.generation().expect("the changes were verified");
                 self.amend(Record::Rotation { generation, order: crate::encode(order).into() });
-                order
-                    .appointed()
-                    .into_iter()
-                    .for_each(|(_, it)| self.amend(Record::Administrators(it.clone())));
             }
         }
+    }
+
+    /// Rule O5: whether the catalog lacked our last change of administrators when it was last read.
+    pub fn is_ahead_of_the_catalog(&self) -> bool {
+        let published = self.layouts().last().and_then(|layout| Self::appointment_in(layout.records()));
+        published != self.appointment()
     }
 
     /// Each change of administrators that the catalog is known to have published, even if it has lost it since.

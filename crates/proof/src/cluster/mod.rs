@@ -9,6 +9,7 @@ pub(crate) mod directory;
 pub(crate) mod document;
 pub(crate) mod founding;
 pub mod group;
+pub(crate) mod kept_orders;
 pub(crate) mod layout;
 mod lost_records;
 pub(crate) mod order;

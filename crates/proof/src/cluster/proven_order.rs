@@ -4,12 +4,14 @@
 //! shows each change of administrators since. So it can be checked knowing only the id.
 //!
 //! ⚠ A list of changes cannot show that it is complete. So each committee names the latest change of administrators
-//! that it knows of, and a proven order must include that change.
+//! that it knows of, and a proven order must include that change. A long list may be *abridged*: it then leaves out its
+//! oldest changes, and convinces only those who know one of the rest.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::balance::{DecisionProof, Policy};
 use crate::catalog::Record;
+use crate::limits::FEWEST_ROTATIONS;
 use crate::{
     Administrators, ClusterId, Command, Committee, Hash, Header, Invalid, MemberChange, Order, Reservation,
     Verified, Verifier, VersionNumber,
@@ -112,6 +114,22 @@ impl ProvenOrder {
         appointment != self.order.appointment && lacks(&self.rotations, appointment)
     }
 
+    /// Rule O5: whether the last of the `known` administrators have consented to this verified order, which is under a rival of
+    /// their appointment. Either that appoints them again, or a threshold of them have signed the order since.
+    pub(crate) fn has_consent_of(&self, known: &[Order]) -> bool {
+        let Some((_, ours)) = known.last().and_then(Order::appointed) else { return false };
+        let is_rival = known
+            .iter()
+            .all(|it| it.appointment != self.order.appointment && it.planned < self.order.planned);
+        Order::appoint_again(&self.rotations, known)
+            || is_rival && Verifier::default().order(self.order.cluster, ours, &self.order).is_ok()
+    }
+
+    /// Whether a ring under these rules can read the order's changes of administrators.
+    pub fn is_readable_under(&self, ruleset: Ruleset) -> bool {
+        ruleset >= Ruleset::FOURTH || !Order::are_abridged(&self.rotations)
+    }
+
     pub fn reservation(&self) -> Option<&Reservation> {
         if let Command::Reserve(reservation) = self.command() { Some(reservation) } else { None }
     }
@@ -122,6 +140,8 @@ impl ProvenOrder {
 }
 
 const OTHER_ADMINISTRATORS: Invalid = Invalid::Malformed("the order was signed under other administrators");
+
+const OUT_OF_PLACE: Invalid = Invalid::Malformed("a change of administrators is out of place");
 
 fn lacks(rotations: &[Order], appointment: Option<Hash>) -> bool {
     appointment.is_some_and(|known| rotations.iter().all(|rotation| rotation.digest() != known))
@@ -135,6 +155,11 @@ impl Order {
             Record::Administrators(administrators) => Some((*replaces, administrators)),
             _ => None,
         })
+    }
+
+    /// Whether these changes of administrators begin later than the founders' own.
+    pub fn are_abridged(rotations: &[Self]) -> bool {
+        rotations.first().is_some_and(|first| first.appointment.is_some())
     }
 
     /// Rule O5: whether `rotations` lack the last of the `known` ones, and one of them that is dated later appoints none but
@@ -169,6 +194,9 @@ impl Verifier {
         ring: &Committee,
         proven_order: &'a ProvenOrder,
     ) -> Result<Verified<&'a Command>, Invalid> {
+        if !proven_order.is_readable_under(ring.ruleset) {
+            return Err(OTHER_ADMINISTRATORS);
+        }
         self.anchored_order(ring.cluster, ring.appointment, proven_order, proven_order.is_anchored_in(ring))
     }
 
@@ -220,8 +248,8 @@ impl Verifier {
         }
     }
 
-    /// Verifies a series of changes of administrators, from the founders on, and returns the last administrators. The
-    /// series must include the change that `appointment` names.
+    /// Verifies a series of changes of administrators, and returns the last administrators. The series must include the
+    /// change that `appointment` names, and begin with the founders if that names none.
     pub fn rotations<'a>(
         &self,
         cluster: ClusterId,
@@ -232,8 +260,20 @@ impl Verifier {
         if lacks(rotations, appointment) {
             return Err(Invalid::Malformed("these administrators have been replaced"));
         }
-        let (mut administrators, mut previous) = (founders, None);
-        for (generation, rotation) in (1..).zip(rotations) {
+        let (mut administrators, mut previous, mut generation, mut rest) = (founders, None, 0, rotations);
+        // Each change names the digest of the one before, so the known one proves the first.
+        if let Some((first, later)) = rotations.split_first()
+            && appointment.is_some()
+            && Order::are_abridged(rotations)
+        {
+            // ⚠ Whoever relays an order can shorten its list, and rings keep that for those who know only an earlier change.
+            let (replaces, appointed) =
+                first.appointed().filter(|_| rotations.len() >= FEWEST_ROTATIONS).ok_or(OUT_OF_PLACE)?;
+            self.order(cluster, appointed, first)?;
+            (administrators, previous, generation, rest) =
+                (appointed, Some(first.digest()), replaces.count(), later);
+        }
+        for (generation, rotation) in (generation + 1..).zip(rest) {
             self.order(cluster, administrators, rotation)?;
             // Each change must name the change before it. Otherwise it could be kept for later, or shown again, while
             // its signers are still or again in office.
@@ -241,8 +281,7 @@ impl Verifier {
                 return Err(OTHER_ADMINISTRATORS);
             }
             let next = rotation.appointed().filter(|(replaces, _)| replaces.count() == generation);
-            (_, administrators) =
-                next.ok_or(Invalid::Malformed("a change of administrators is out of place"))?;
+            (_, administrators) = next.ok_or(OUT_OF_PLACE)?;
             self.order(cluster, administrators, rotation)?;
         }
         Ok(Verified(administrators))

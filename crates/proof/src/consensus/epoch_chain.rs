@@ -254,15 +254,14 @@ impl EpochChain {
         low.committee().epoch >= high.first_epoch() && !high.takes_the_place_of(low)
     }
 
-    /// As [`Self::agrees_with`], but the recovery may be under a repetition of the other's appointment (rule O5).
+    /// As [`Self::agrees_with`], but the recovery may be under a rival of the other's appointment, if the other's administrators
+    /// have consented (rule O5).
     fn takes_the_place_of(&self, other: &Self) -> bool {
         let theirs = other.committee();
         let mut orders = self.since(theirs.epoch).iter().filter_map(EpochChange::recovery_order);
         self.agrees_with(theirs)
             || self.committee().era > theirs.era
-                && orders
-                    .next_back()
-                    .is_some_and(|it| Order::appoint_again(&it.rotations, &other.rotations()))
+                && orders.next_back().is_some_and(|it| it.has_consent_of(&other.rotations()))
     }
 
     /// The changes of administrators up to the newest committee's appointment. None if the chain begins after the last.
@@ -427,12 +426,13 @@ impl EpochChain {
         let is_retired = |order: &ProvenOrder| order.is_retired_by(ring.committee().appointment);
         let last = orders.clone().next_back().filter(|_| orders.any(is_retired))?;
         let (_, next) = recovery(last.command()).ok()?;
-        self.committee_at(next.epoch)
-            .filter(|_| !is_retired(last) || Order::appoint_again(&last.rotations, &ring.rotations()))
+        self.committee_at(next.epoch).filter(|_| !is_retired(last) || last.has_consent_of(&ring.rotations()))
     }
 
+    /// The chain that these changes lead to from our last committee under the signers of the first.
+    ///
     /// ⚠ Retired keys can forge such a chain.
-    fn by_retired_keys(&self, verifier: &Verifier, epoch_changes: &[EpochChange]) -> Option<Self> {
+    pub fn by_retired_keys(&self, verifier: &Verifier, epoch_changes: &[EpochChange]) -> Option<Self> {
         let ours = self.committee();
         let first = epoch_changes.iter().position(|it| it.ends().is_ok_and(|ended| ended >= ours.epoch))?;
         let retired = epoch_changes[first].recovery_order()?.order.appointment;
@@ -498,6 +498,7 @@ impl Verifier {
                     self.proven_order(current.cluster, current.appointment, proven_order)?.into_inner(),
                 )?;
                 let fits = match epoch_change.child_ring() {
+                    _ if !proven_order.is_readable_under(current.ruleset) => false,
                     Some(upper) => is_split_by(last, current, [next.clone(), upper]),
                     None if next.recovered_from.is_none() => is_handed_over_by(last, current, next),
                     // Otherwise a recovery could give retired administrators their say back.

@@ -52,7 +52,8 @@ impl Verifier {
                 Command::MoveAnchor(_) => anchor = Some(order.anchor_after(current)?),
                 _ => {
                     let all = [&order.rotations[..], std::slice::from_ref(&order.order)].concat();
-                    self.rotations(current.cluster, &order.founding_summary.administrators, None, &all)?;
+                    let founders = &order.founding_summary.administrators;
+                    self.rotations(current.cluster, founders, current.appointment, &all)?;
                     appointment = Some(order.order.digest());
                 }
             }

@@ -260,7 +260,7 @@ impl Sim {
             }
             Notice::Recognised { .. } | Notice::Revoked(_) | Notice::Room(..) => {}
             Notice::SteppedDown => self.kill(server),
-            Notice::Catalog { .. } => {}
+            Notice::Catalog { .. } | Notice::Kept(_) => {}
             Notice::FirstVote(ring, _) => {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: votes"))
             }

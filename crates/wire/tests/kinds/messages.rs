@@ -131,6 +131,8 @@ fn to_tree(pins: &mut Pins) {
             epoch_changes: Vec::new(),
             pages: Vec::new(),
         })),
+        ToReads::Keep(TAG, Box::new(proven_order().order)),
+        ToReads::GetKept(TAG, TIME),
     ]);
     pins.variants([
         ToMirror::Follow { held: Some(HEIGHT), mend: true, idle: false },
@@ -229,6 +231,7 @@ fn replies(pins: &mut Pins) {
             std::time::Duration::from_millis(2),
         )),
         Reply::Layout(Some(keel_proof::LayoutProof { epoch_changes: epoch_changes(), pages: Vec::new() })),
+        Reply::KeptOrders(vec![proven_order().order]),
     ]);
     pins.variants([
         Declined::BUSY,

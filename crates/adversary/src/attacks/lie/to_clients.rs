@@ -83,6 +83,7 @@ pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply
             | Reply::Holdings(_)
             | Reply::Kept(_)
             | Reply::Layout(_)
+            | Reply::KeptOrders(_)
             | Reply::Crowded(_),
             _,
         ) => {}

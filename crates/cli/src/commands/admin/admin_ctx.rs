@@ -2,13 +2,14 @@
 
 use anyhow::Result;
 use keel_admin::{Operator, Remote};
-use keel_proof::{Directory, PublicKey, RingId, ServerId};
+use keel_proof::{Directory, Order, PublicKey, RingId, ServerId};
 
 use super::keyring::Keyring;
 use super::server_names::servers;
 use super::signing::{Signing, confirm};
 use crate::commands::user::Options;
 use crate::commands::user::exit::{note, usage};
+use crate::commands::user::show::date;
 use crate::commands::user::user_ctx::UserCtx;
 
 pub struct AdminCtx {
@@ -22,12 +23,37 @@ impl AdminCtx {
     pub async fn open(options: &Options, signing: &Signing) -> Result<Self> {
         let user_ctx = UserCtx::open(options)?;
         // This is only a warning, since a recovery must work while the catalog is down.
-        if user_ctx.user.client().refresh_layout().await.is_err() {
+        let is_silent = user_ctx.user.client().refresh_layout().await.is_err();
+        if is_silent {
             note!("keel: the catalog does not answer; going on with the layout that was last read");
         }
         user_ctx.remember()?;
         let keyring = Keyring::open(&user_ctx.profile, user_ctx.user.clone(), &signing.keys)?;
-        Ok(Self { operator: Operator::remote(user_ctx.user.clone()), user_ctx, keyring, yes: signing.yes })
+        let operator = Operator::remote(user_ctx.user.clone());
+        let mut admin_ctx = Self { operator, user_ctx, keyring, yes: signing.yes };
+        if is_silent {
+            admin_ctx.take_kept_rotations().await?;
+        }
+        Ok(admin_ctx)
+    }
+
+    /// Rule O5: goes on under the latest administrators of whom any server or any of this command's keys knows.
+    pub async fn take_kept_rotations(&mut self) -> Result<()> {
+        let rotations = self.operator.latest_rotations(&self.keyring.given()?).await;
+        if let Some(latest) = rotations.get(self.directory().rotations.len()..).and_then(<[Order]>::last) {
+            note!(
+                "keel: going on under the administrators whom a `rotate` of {} appointed",
+                date(latest.planned)
+            );
+            self.take_rotations(&rotations);
+        }
+        Ok(())
+    }
+
+    fn take_rotations(&mut self, rotations: &[Order]) {
+        self.user_ctx.user.client().take_rotations(rotations);
+        self.operator = Operator::remote(self.user_ctx.user.clone());
+        self.keyring.refresh();
     }
 
     /// Goes on with the catalog's present layout.
@@ -44,14 +70,13 @@ impl AdminCtx {
             return false;
         }
         let (survey, user) = (self.operator.survey().await, &self.user_ctx.user);
-        let shown = &survey.rings[&RingId::CATALOG].epoch_chain;
+        let catalog = &survey.rings[&RingId::CATALOG];
+        let shown = catalog.rivals.values().next().unwrap_or(&catalog.epoch_chain);
         // One liar with retired keys can show such a chain.
         if !self.directory().is_contradicted_by(shown) || user.fresh_directory().await.is_ok() {
             return false;
         }
-        user.client().take_repeated_rotations(&shown.rotations());
-        self.operator = Operator::remote(user.clone());
-        self.keyring.refresh();
+        self.take_rotations(&shown.rotations());
         true
     }
 

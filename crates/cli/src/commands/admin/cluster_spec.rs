@@ -267,6 +267,18 @@ pub fn administrators(keys: BTreeSet<PublicKey>, threshold: u8) -> Result<Admini
     Ok(Administrators { keys, threshold })
 }
 
+/// Rule O5. A cluster that an earlier release founded keeps its threshold until it is changed.
+pub fn require_majority(administrators: &Administrators) -> Result<()> {
+    let (threshold, count) = (administrators.threshold, administrators.keys.len());
+    ensure!(
+        administrators.is_majority(),
+        "a threshold of {threshold} is no majority of {count} administrators, so some could undo what the others signed; \
+         make it at least {}",
+        count / 2 + 1
+    );
+    Ok(())
+}
+
 /// Names are restricted, since they are used as folders' names, and are typed in comma-separated lists.
 fn check_name(name: &str) -> Result<()> {
     let plain = |letter: char| letter.is_ascii_alphanumeric();

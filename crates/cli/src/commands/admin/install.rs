@@ -83,6 +83,14 @@ pub fn init(args: &Files) -> Result<()> {
     let Numbered { sites, servers, voting } =
         cluster_spec.numbered(|_| sites.next().unwrap_or_default(), |_| servers.next().unwrap_or_default());
     let (name, administrators) = (cluster_spec.name.clone(), cluster_spec.administrators()?);
+    // Two founders have no majority that outlasts a lost key, and may have yet to find a third.
+    if (administrators.threshold, administrators.keys.len()) == (1, 2) {
+        say!(
+            "A threshold of 1 is no majority of 2, as `keel status` will say until you `keel admin rotate` to one."
+        );
+    } else {
+        super::cluster_spec::require_majority(&administrators)?;
+    }
     let layout = Layout { name, time: keel_net::now(), administrators, sites, servers, voting };
     let directory = Directory::new(layout.found()?)?;
     directory

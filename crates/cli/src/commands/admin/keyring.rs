@@ -15,9 +15,10 @@ use keel_admin::{Authority, Error, Grounds, Objection, Operator};
 use keel_client::{Profile, User};
 use keel_proof::catalog::Record;
 use keel_proof::{
-    Administrators, Command, Directory, Document, Hash, LayoutProof, Order, SecretKey, Verifier,
+    Administrators, Command, Directory, Document, Hash, LayoutProof, Order, Rotations, SecretKey, Verifier,
 };
 
+use super::signer_files::SignerFiles;
 use super::signing::Signing;
 use super::words;
 use crate::commands::files;
@@ -66,6 +67,7 @@ pub struct Keyring {
     keys: Vec<SecretKey>,
     directory: Arc<Directory>,
     folder: PathBuf,
+    signer_files: SignerFiles,
     /// The user as whom the grounds for other administrators are gathered.
     user: User,
 }
@@ -89,9 +91,13 @@ pub fn sign(args: &Sign, signing: &Signing) -> Result<()> {
     let (directory, keys) = (profile.directory(), keys_of(&profile, &signing.keys)?);
     let Orders { mut orders, grounds } = files::read(&args.file)?;
     let lost = super::server_names::servers(directory, &args.lost)?;
+    let signer_files = SignerFiles::new(&profile, &signing.keys);
     for order in &orders {
         ensure!(order.cluster == directory.cluster, "these orders are for another cluster than yours");
         say!("{}", words::order(directory, order));
+        if let Some(why) = signer_files.objection(directory, order)? {
+            args.overrule(why)?;
+        }
         grounds.check(directory, keel_net::now(), order).or_else(|why| args.overrule(why))?;
         match grounds.check_testimonies(directory, order, &lost) {
             Ok(missing) if missing.is_empty() => {}
@@ -105,6 +111,7 @@ pub fn sign(args: &Sign, signing: &Signing) -> Result<()> {
     signing.confirm("Sign?")?;
     // This machine may not know of the latest administrators, so it signs with every key that it is given.
     orders.iter_mut().for_each(|order| add_signatures(order, &keys));
+    signer_files.keep(&[grounds.rotations(), &orders].concat())?;
     files::write(&args.file, &Orders { orders, grounds }.to_text())?;
     say!("Signed. Pass {} to the next administrator, or back to whoever is waiting.", args.file.display());
     Ok(())
@@ -114,7 +121,11 @@ impl Sign {
     /// Only warns of an objection that `--unproven` lifts.
     fn overrule(&self, why: Objection) -> Result<()> {
         match why {
-            Objection::Unproven(_) | Objection::Unconfirmed(_) if self.unproven => say!("WARNING: {why}"),
+            Objection::Unproven(_) | Objection::Unconfirmed(_) | Objection::PerhapsRetired(_)
+                if self.unproven =>
+            {
+                say!("WARNING: {why}")
+            }
             Objection::Unproven(_) => bail!(
                 "nothing was signed, since {why}. The file may be forged. If your profile is only out of date, run \
                  `keel admin users` and try again; see docs/run/orders.md"
@@ -153,7 +164,8 @@ fn wait_for<T>(job: impl Future<Output = T>) -> T {
 impl Keyring {
     pub fn open(profile: &Profile, user: User, files: &[PathBuf]) -> Result<Self> {
         let (directory, folder) = (user.client().directory(), profile.folder().join(FOLDER));
-        Ok(Self { keys: keys_of(profile, files)?, directory, folder, user })
+        let signer_files = SignerFiles::new(profile, files);
+        Ok(Self { keys: keys_of(profile, files)?, directory, folder, signer_files, user })
     }
 
     pub fn refresh(&mut self) {
@@ -165,24 +177,16 @@ impl Keyring {
         self.keys.iter().find(|key| self.directory.administrators.keys.contains(&key.public()))
     }
 
-    /// The orders that were given from this profile, oldest first. Those that never had enough signatures are left out.
+    /// The orders that were given from this profile, and those that are kept beside its keys, oldest first. Those that never
+    /// had enough signatures are left out.
     pub fn given(&self) -> Result<Vec<Order>> {
-        let mut given = Vec::new();
+        let mut given = self.signer_files.read()?;
         let listing = self.folder.try_exists()?.then(|| fs::read_dir(&self.folder)).transpose()?;
         for file in listing.into_iter().flatten() {
             given.extend(files::read(&file?.path()).into_iter().flat_map(|Orders { orders, .. }| orders));
         }
-        let (directory, verifier) = (&self.directory, Verifier::default());
-        let rotations = Vec::from_iter(directory.all_rotations());
-        given.retain(|order| {
-            let in_office = match order.appointment {
-                None => Some(&directory.founding.administrators),
-                Some(digest) => {
-                    (rotations.iter().find(|it| it.digest() == digest)).and_then(|it| Some(it.appointed()?.1))
-                }
-            };
-            in_office.is_some_and(|it| verifier.order(directory.cluster, it, order).is_ok())
-        });
+        let rotations = Rotations::new(&self.directory, &given);
+        given.retain(|order| rotations.is_signed(order));
         given.sort_by_key(|order| order.planned);
         Ok(given)
     }
@@ -212,6 +216,14 @@ impl Keyring {
         // The file is ignored while it is half copied, or holds other orders.
         let signed = || read().filter(|it| it.iter().map(Order::digest).eq(digests.clone()));
         for order in &mut orders {
+            match self.signer_files.objection(&self.directory, order)? {
+                Some(why @ Objection::PerhapsRetired(_)) => {
+                    note!("keel: your keys have not signed this, since {why}");
+                    continue;
+                }
+                Some(why) => bail!("nothing was signed, since {why}"),
+                None => {}
+            }
             let signers = self.signers(order);
             let entitled = |key: &&SecretKey| {
                 signers.iter().any(|administrators| administrators.keys.contains(&key.public()))
@@ -240,6 +252,7 @@ impl Keyring {
             std::thread::sleep(POLL);
             orders = signed().unwrap_or(orders);
         }
+        self.signer_files.keep(&orders)?;
         if orders.iter().any(|order| matches!(order.command, Command::Recover { .. })) {
             files::write(&used, &name(&orders))?;
         }

@@ -1,4 +1,5 @@
-//! After a recovery: giving again this profile's orders that protect data, if the catalog and every ring have lost them.
+//! After a recovery: giving again the lost revocations that anyone has kept (rule O5), and this profile's other lost orders that
+//! protect data.
 //! The invitations that may have been used in the lost history are ended too.
 
 use std::collections::BTreeMap;
@@ -22,7 +23,7 @@ pub async fn repeat_before_reopening(admin_ctx: &AdminCtx) -> Result<()> {
     let survey = operator.survey().await;
     let catalog = &survey.rings[&RingId::CATALOG];
     if catalog.committee().is_provisional && catalog.has_quorum() {
-        let lost = lost_orders(admin_ctx, operator.user(), &survey).await?;
+        let lost = lost_orders(admin_ctx, &operator, &survey).await?;
         // An operator who declines is asked again at the end.
         if !lost.is_empty() && is_agreed(admin_ctx, &lost) {
             operator.restore_administrators().await?;
@@ -56,7 +57,7 @@ async fn repeat_protections(
     operator: &Operator<Remote>,
     survey: &Survey,
 ) -> Result<()> {
-    let lost = lost_orders(admin_ctx, operator.user(), survey).await?;
+    let lost = lost_orders(admin_ctx, operator, survey).await?;
     if lost.is_empty() {
         return Ok(());
     }
@@ -78,31 +79,39 @@ fn without_floors(admin_ctx: &AdminCtx) -> Operator<Remote> {
 }
 
 fn is_agreed(admin_ctx: &AdminCtx, lost: &[Amendment]) -> bool {
-    say!("The catalog has lost orders from this profile, or may have lost the use of invitations. It is to:");
+    say!("The catalog has lost orders that were signed, or may have lost the use of invitations. It is to:");
     lost.iter().for_each(|it| say!("  {}", printable(&words::record(admin_ctx.directory(), &it.new))));
     admin_ctx.confirm("Go ahead?").is_ok()
 }
 
 async fn lost_orders(
     admin_ctx: &AdminCtx,
-    user: &keel_client::User,
+    operator: &Operator<Remote>,
     survey: &Survey,
 ) -> Result<Vec<Amendment>> {
     let (losses, mut lost) = (survey.losses(ProjectId::CATALOG), Vec::new());
     let Some(latest) = losses.iter().map(|it| it.start).max() else { return Ok(lost) };
+    let (user, given) = (operator.user(), admin_ctx.keyring.given()?);
+    for revoked in operator.signed_revocations(&given, &survey.rings[&RingId::CATALOG].epoch_chain).await {
+        let new = Record::User(revoked);
+        let old = user.record(new.key(), Recency::Fresh).await?;
+        if !matches!(old, Some(Record::User(User { revoked: true, .. }))) {
+            lost.push(Amendment { old, new });
+        }
+    }
     let mut last = BTreeMap::new();
-    for order in admin_ctx.keyring.given()? {
+    for order in given {
         if let Command::Publish(records) = order.command {
             last.extend(records.into_iter().map(|(replaces, it)| (it.key(), (order.planned, replaces, it))));
         }
     }
     for (key, (planned, replaces, given)) in last {
-        if !protects(&given) && !matches!(given, Record::Group(_)) {
+        if !matches!(given, Record::PrivateByDefault(true) | Record::Group(_)) {
             continue;
         }
         let found = user.stat(&key, Pick::Latest, Recency::Fresh).await?.value;
         let old = found.as_ref().and_then(|it| Record::from_metadata(&it.metadata));
-        // A later order may have changed a setting. None undoes a revocation.
+        // A later order may have changed a setting.
         let is_latest = found.is_none_or(|it| it.number <= replaces);
         let new = match (&old, given) {
             // A manager makes new versions of a group's record too, so its number does not clear her.
@@ -112,8 +121,8 @@ async fn lost_orders(
                 repeated(&given, &records_since(user, &key, replaces).await?).map(Record::Group)
             }
             (_, Record::Group(_)) => None,
-            (Some(old), _) if protects(old) => None,
-            (_, given) => (is_latest || matches!(given, Record::User(_))).then_some(given),
+            (_, given) if is_latest => Some(given),
+            _ => None,
         };
         lost.extend(new.filter(|new| old.as_ref() != Some(new)).map(|new| Amendment { old, new }));
     }
@@ -127,10 +136,6 @@ async fn lost_orders(
         }
     }
     Ok(lost)
-}
-
-fn protects(record: &Record) -> bool {
-    matches!(record, Record::User(User { revoked: true, .. }) | Record::PrivateByDefault(true))
 }
 
 /// A group's records, from the latest back to the one that stood at this version.

@@ -26,6 +26,7 @@ mod reconcile;
 mod recover;
 mod seats;
 mod server_names;
+mod signer_files;
 mod signing;
 mod split;
 mod status;

@@ -63,8 +63,14 @@ pub async fn run(admin_ctx: &AdminCtx, pass_over: &[RingId], covers: impl Fn(Rin
     // The catalog may have been down when the command began. It lists the rings that have been passed over.
     _ = user.client().refresh_layout().await;
     super::lost_orders::repeat_before_reopening(admin_ctx).await?;
-    let Outstanding { unread, provisional } =
+    let Outstanding { unread, provisional, unsigned } =
         Operator::remote(user.clone()).reconcile(&Shown(admin_ctx), pass_over).await?;
+    for key in unsigned {
+        note!(
+            "keel: a ring has revoked {key}, but nobody has kept a signed order for that, so other rings may serve that key. \
+             If it was revoked, run `keel admin revoke {key}`"
+        );
+    }
     let numbers = Vec::from_iter(unread.iter().map(RingId::to_string)).join(",");
     let advice = if unread.is_empty() {
         "Bring the catalog back if it is down, and run this command again".to_owned()

@@ -34,6 +34,7 @@ impl Args {
 
 pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
     recall_removed_servers(admin_ctx, args).await?;
+    admin_ctx.take_kept_rotations().await?;
     let mut joiners = Joiners::default();
     if admin_ctx.face_a_lost_rotation().await {
         recover_catalog_first(admin_ctx, args, &mut joiners).await?;
@@ -280,6 +281,12 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
         }
         _ if directory.is_before_a_lost_rotation(&plan.found.epoch_chain) => {
             "has lost a change of administrators, and was recovered by retired keys".into()
+        }
+        _ if old.ring == RingId::CATALOG
+            && directory.is_ahead_of_the_catalog()
+            && directory.has_retired_administrators_of(old) =>
+        {
+            "lacks a change of administrators".into()
         }
         few if few < old.quorum() => format!("has {few} of the {} members it needs", old.quorum()),
         enough => format!("saves nothing, though {enough} members say that they can vote"),

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use keel_admin::Amendment;
 use keel_client::{Error, LeftBehind, Recency, tidy_name};
 use keel_proof::catalog::{Project, Record, User};
-use keel_proof::{Document, PublicKey, Time};
+use keel_proof::{Document, PublicKey, RingId, Time};
 use serde_json::json;
 
 use super::admin_ctx::AdminCtx;
@@ -59,9 +59,12 @@ pub struct Rotate {
     /// Every administrator from now on, as `keel admin keygen` printed them.
     #[arg(required = true, value_name = "KEY")]
     administrators: Vec<PublicKey>,
-    /// How many of them an order needs.
+    /// How many of them an order needs. It must be more than half.
     #[arg(long)]
     threshold: u8,
+    /// Go on although a recovery has passed these rings over. One that knows of a lost `rotate` then never takes an order.
+    #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
+    pass_over: Vec<RingId>,
 }
 
 pub async fn invite(admin_ctx: &AdminCtx, args: &Invite) -> Result<()> {
@@ -118,19 +121,14 @@ pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
         users.push(User { key, name: String::new(), revoked: false });
     }
     if users.iter().any(|user| admin_ctx.directory().administrators.keys.contains(&user.key)) {
-        if admin_ctx.operator.has_room_to_rotate() {
-            return usage(
-                "that is an administrator's key, and could still give orders, so it was not revoked. First run `keel admin \
-                 rotate` without it",
-            );
-        }
-        say!(
-            "That key will still count towards orders, since they have no room for another change of administrators."
+        return usage(
+            "that is an administrator's key, and could still give orders, so it was not revoked. First run `keel admin \
+             rotate` without it",
         );
     }
     let is_nominated =
         |user: &User| admin_ctx.directory().open_nominations().any(|it| it.nominees.keys.contains(&user.key));
-    if users.iter().any(is_nominated) && admin_ctx.operator.has_room_to_rotate() {
+    if users.iter().any(is_nominated) {
         return usage(
             "an unfinished `keel admin rotate` could still make that key an administrator's, so it was not revoked. First \
              run `keel admin rotate` without it",
@@ -240,6 +238,17 @@ async fn spread(admin_ctx: &AdminCtx, users: &[User]) -> Result<()> {
 pub async fn rotate(admin_ctx: &AdminCtx, args: &Rotate) -> Result<()> {
     let successors =
         cluster_spec::administrators(args.administrators.iter().copied().collect(), args.threshold)?;
+    cluster_spec::require_majority(&successors)?;
+    // Rule O5.
+    let unread = admin_ctx.directory().passed_over().filter(|ring| !args.pass_over.contains(ring));
+    let unread = Vec::from_iter(unread.map(|ring| ring.to_string())).join(",");
+    if !unread.is_empty() {
+        return unavailable(format!(
+            "a recovery has passed over these rings, which may know of a `rotate` that the catalog has lost: {unread}. So \
+             nothing was changed. Bring them back, and run `keel admin recover`. If you know that none was lost, add \
+             `--pass-over {unread}`"
+        ));
+    }
     let users = everyone(admin_ctx).await?;
     if let Some(User { key, .. }) = users.iter().find(|it| it.revoked && successors.keys.contains(&it.key)) {
         return usage(format!("the key {key} is revoked, so nothing was changed; run this again without it"));

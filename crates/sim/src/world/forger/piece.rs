@@ -11,8 +11,8 @@ use keel_proof::{
     Answer, Attestation, Blob, Block, Certificate, Entry, Epoch, Evidence, Freshness, Hash, Header,
 };
 use keel_proof::{
-    BatchSignature, Delegation, Height, ProjectId, Proof, ProvenOrder, PublicKey, Query, QuorumCert, Receipt,
-    RequestKey, RingId,
+    BatchSignature, Delegation, Height, Order, ProjectId, Proof, ProvenOrder, PublicKey, Query, QuorumCert,
+    Receipt, RequestKey, RingId,
 };
 use keel_proof::{EpochChange, ServerId, SignedRequest, Time, View};
 use keel_proof::{Era, Term};
@@ -157,6 +157,8 @@ kinds! {
         GetSyncInfo { ring, epoch, nonce },
         Reserve(tag, proven_order),
         ShowLayout(proof),
+        Keep(tag, order),
+        GetKept(tag, since),
     }
     ToMirror {
         Follow { held, mend, idle },
@@ -194,6 +196,7 @@ kinds! {
         Report(report),
         Holdings(holdings),
         Layout(proof),
+        KeptOrders(orders),
         Abridged { certificate, proof, slice },
         Crowded(ring),
         Outcomes(outcomes),
@@ -226,7 +229,7 @@ structures! {
 
 wholes! {
     bool, u8, u16, u32, u64, String, Wait, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
-    Height, Holdings, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
+    Height, Holdings, Order, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
     Errand, keel_wire::Inline, keel_proof::LayoutProof, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }
 
