@@ -405,6 +405,9 @@ impl Mirror {
     }
 
     /// Has what a complete copy displaces set aside, ahead of the copy's checkpoint.
+    ///
+    /// ⚠ Never in the poll that completed the copy. Its last nodes cannot be read until that poll's writes have been carried
+    /// out, and a state whose terms cannot be read passes for a fork.
     fn prepare_to_store(&mut self, ctx: &mut Ctx) {
         let Some(snapshot) = self.transfer.as_mut().and_then(Transfer::take_ready) else { return };
         ctx.out.extend(self.dropped_for(&snapshot).flatten().map(|it| Action::Write(Write::SetAside(it))));
@@ -547,6 +550,7 @@ impl Mirror {
     pub fn poll(&mut self, ctx: &mut Ctx) {
         self.start_or_stop_following(ctx);
         self.take_a_push(ctx);
+        self.prepare_to_store(ctx);
         if let Some(transfer) = &mut self.transfer {
             transfer.poll(ctx);
             if let Some(offence) = transfer.failure() {
@@ -557,7 +561,6 @@ impl Mirror {
                 }
             }
         }
-        self.prepare_to_store(ctx);
         let chain = self.chain.as_ref().filter(|_| self.current);
         if let Some(chain) = chain {
             self.feed.poll(ctx, chain);

@@ -129,6 +129,7 @@ impl Store {
         std::env::current_dir().map_err(|_| Error::NoWorkingDirectory)?;
         let owners = [Owner::server(identity), Owner::cluster(directory.cluster)];
         let _lock = lock(folder, &owners)?;
+        set_aside::remove_unfinished(folder).map_err(at)?;
         let shared = Arc::new(Shared::open(folder, config, &owners, Box::new(report)).map_err(at)?);
         let (to_collect, collections) = mpsc::channel();
         let (checkpointer, snapshots) =

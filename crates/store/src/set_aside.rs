@@ -22,7 +22,7 @@ use std::time::Instant;
 
 use keel_machine::{Disk, Dropped};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Need, Visited, Walk};
-use keel_proof::{Blob, Document, Hash, Key, ProjectId, RingId, SealedKeys, SealedVersion, Time, Version};
+use keel_proof::{Blob, Document, Hash, Key, ProjectId, RingId, Role, SealedKeys, SealedVersion, Time, Version};
 
 use crate::device;
 use crate::shared::Shared;
@@ -37,6 +37,7 @@ const COPIED_OUT: &str = "copied-out";
 
 const LIST: &str = "versions.tsv";
 const LABELS: &str = "labels.tsv";
+const UNFINISHED: &str = "unfinished";
 const NO_ROOM: &str = "no room for ";
 
 /// How many chunks are listed at once.
@@ -53,6 +54,20 @@ fn holder(name: Hash) -> RingId {
 
 pub fn count(data: &Path) -> u32 {
     fs::read_dir(data.join(FOLDER)).map_or(0, |entries| entries.count() as u32)
+}
+
+/// Removes the folders that the last run left unfinished. No checkpoint was stored after they began, so the disk still has their
+/// states, and whatever is really dropped is copied again.
+pub fn remove_unfinished(data: &Path) -> io::Result<()> {
+    for entry in device::if_found(fs::read_dir(data.join(FOLDER)))?.into_iter().flatten() {
+        let entry = entry?;
+        let path = entry.path();
+        let is_ours = entry.file_name().to_string_lossy().starts_with("ring-") && path.is_dir();
+        if is_ours && path.extension().is_some_and(|it| it == UNFINISHED) {
+            fs::remove_dir_all(path)?;
+        }
+    }
+    Ok(())
 }
 
 /// An error stops the server, whose log still leads to this state. So no copy is lost to a full disk.
@@ -76,7 +91,7 @@ fn copy_out(shared: &Shared, dropped: &Dropped, waiting: &mut Waiting) -> io::Re
         done = all.join(format!("{name}-{nth}"));
     }
     // The search may take minutes, and the operator must not wipe this disk meanwhile.
-    let draft = done.with_extension("unfinished");
+    let draft = done.with_extension(UNFINISHED);
     fs::create_dir_all(&draft)?;
     let (listed, mut has_news, mut is_whole) = (listed(&all, &of_ring)?, false, true);
     let mut list = BufWriter::new(File::create(draft.join(LIST))?);
@@ -84,7 +99,8 @@ fn copy_out(shared: &Shared, dropped: &Dropped, waiting: &mut Waiting) -> io::Re
     let mut labels = BufWriter::new(File::create(draft.join(LABELS))?);
     writeln!(labels, "project\tpath\tversion\tmicroseconds\tauthor\tname\tvalue")?;
     // Every restored member copies its expired versions at once, and a ring cannot do without them all.
-    let spared = dropped.has_expired().then(|| room(&draft) / 2);
+    // A secondary's copies are no part of its cache's limit, and must not fill its disk.
+    let spared = (dropped.has_expired() || shared.role == Role::Secondary).then(|| room(&draft) / 2);
     let began = Instant::now();
     let (mut private, mut left_out) = (HashSet::new(), LeftOut::new(&draft)?);
     for version in dropped.versions() {
@@ -127,11 +143,7 @@ fn copy_out(shared: &Shared, dropped: &Dropped, waiting: &mut Waiting) -> io::Re
     }
     let (list, labels) = (list.into_inner()?, labels.into_inner()?);
     if !has_news {
-        // An earlier run may have left content here.
-        fs::remove_file(draft.join(LIST))?;
-        fs::remove_file(draft.join(LABELS))?;
-        _ = fs::remove_dir(&draft);
-        return Ok(is_whole);
+        return fs::remove_dir_all(&draft).map(|()| is_whole);
     }
     shared.device.sync(&list)?;
     shared.device.sync(&labels)?;
@@ -339,7 +351,6 @@ fn read(shared: &Shared, id: &ChunkId) -> io::Result<Option<Blob>> {
 #[cfg(test)]
 mod tests {
     use keel_machine::Space;
-    use keel_proof::Role;
 
     use super::*;
     use crate::Config;

@@ -303,6 +303,7 @@ impl Transfer {
                     .min()
             }
             Stage::WaitingForRoom { next_look, .. } => Some(*next_look),
+            Stage::Ready { is_announced: false, .. } => Some(Instant::default()),
             Stage::Ready { .. } | Stage::Storing(..) | Stage::Failed(_) => None,
         }
     }

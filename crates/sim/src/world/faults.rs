@@ -269,6 +269,10 @@ impl Sim {
         self.hosts[server.0 as usize].disk.set_aside_version(key, number)
     }
 
+    pub fn has_set_anything_aside(&self, server: ServerId) -> bool {
+        keel_machine::Disk::set_aside(&self.hosts[server.0 as usize].disk) > 0
+    }
+
     /// The chunks that the server has set aside without their versions. Only a small version's count as listed.
     pub fn set_aside_chunks(&self, server: ServerId) -> Vec<keel_proof::Hash> {
         self.hosts[server.0 as usize].disk.set_aside_chunks()

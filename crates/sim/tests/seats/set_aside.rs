@@ -215,6 +215,33 @@ fn a_server_without_its_state_sets_nothing_aside_if_its_ring_has_dropped_nothing
     }
 }
 
+/// The secondary copies a state of a later term. So does the spare primary, which follows the catalog.
+#[test]
+fn a_follower_that_copies_a_state_across_a_change_of_leader_sets_nothing_aside() {
+    let mut sim = cluster(1, [0]);
+    let followers = Vec::from_iter(sim.shape.servers().into_iter().filter(|it| it.0 >= 4));
+    save(&mut sim, 0, 100);
+    for user in 0..4 {
+        crate::read(&mut sim, user, Recency::Within(secs(3600))).unwrap();
+    }
+    sim.run_for(secs(25));
+    followers.iter().for_each(|server| sim.kill(*server));
+    for member in servers(0..4) {
+        sim.kill(member);
+        save(&mut sim, 0, 100);
+        sim.start(member);
+        sim.run_for(secs(25));
+    }
+    sim.rare.clear();
+    followers.iter().for_each(|server| sim.start(*server));
+    for user in 0..4 {
+        crate::read(&mut sim, user, Recency::Within(secs(3600))).unwrap();
+    }
+    sim.run_for(secs(10));
+    assert!(sim.rare.contains_key(&RareEvent::CopiedState));
+    assert_eq!(Vec::from_iter(followers.into_iter().filter(|it| sim.has_set_anything_aside(*it))), []);
+}
+
 /// It takes minutes, since the members search three times for what nobody has.
 fn recover_without_some_content(sim: &mut Sim, lost: Vec<ServerId>) {
     let job = sim.operate(async move |operator| keel_sim::recover(&operator, &lost).await);

@@ -170,3 +170,17 @@ fn the_chunks_that_no_readable_version_has_are_copied_out_for_a_lost_or_damaged_
         assert_eq!(copied, [is_damaged, true]);
     }
 }
+
+#[test]
+fn a_start_removes_an_unfinished_folder_and_no_other() {
+    let server = Server::new(Role::Primary);
+    drop(server.start());
+    let names = ["ring-1-before-epoch-1-0", "ring-1-before-epoch-2-0.unfinished", "notes.unfinished"];
+    let folders = names.map(|name| server.path("set-aside").join(name));
+    for folder in &folders {
+        fs::create_dir_all(folder).unwrap();
+        fs::write(folder.join("versions.tsv"), "").unwrap();
+    }
+    drop(server.start());
+    assert_eq!(folders.map(|folder| folder.exists()), [true, false, true]);
+}
