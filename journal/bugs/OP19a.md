@@ -1,16 +1,19 @@
-# OP19a: a quorum that a recovery gave up confirms saves when it comes back
+# OP19a: a quorum that a recovery gave up confirmed saves when it came back
 
-**State:** open, and no fix is possible. A model found it, fixing [OP19](OP19.md).
+**State:** fixed. A model found it, fixing [OP19](OP19.md).
 
 ## How it showed
 
-Three of four members are given up. They come back while the survivor and the new members are off, and confirm a save. It is later only set aside.
+Three of four members were given up. They came back while the survivor and the new members were off, and confirmed a save. It was later only set aside.
 
-## Why no fix is possible
+## Cause
 
-The three have whole disks, and hear from nobody else. The client has not heard of the recovery. So all of them see exactly what they would if the fourth member were merely down, and no recovery had happened.
-There the ring must save, since that is the one fault which it promises to survive. A lease does not help: whoever renews it would be a server that a quorum cannot do without.
+We had written that no fix is possible, since the three see what they would if the fourth were merely down. But rule R1 already held back members that had rebooted. The bug needed R1's shortcut for a sound log, which lasted for ever.
 
-## What was done
+## Fix
 
-A client or server that has heard of the recovery ends the old history, and its saves are set aside. If the missing members are a quorum, the plan now has a line KEEP OFF that says what they could do. So does the runbook.
+A log stops being sound a minute after its server stops, and `recover` waits for that: see [a log that lapses](../a-log-that-lapses.md).
+
+## Tests
+
+`sim/tests/seats/lapses.rs`, three tests of the tally in `store/tests/store/main.rs`, and `a_recovery_that_gives_up_a_quorum_waits_before_it_fences_anyone`.

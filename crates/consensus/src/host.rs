@@ -222,6 +222,10 @@ impl Consensus {
             (Peer::Client(link), ToConsensus::GetLayout { tag, known, nth }) => {
                 ctx.reply(link, tag, report::layout(&ctx.context.directory, known, nth))
             }
+            (Peer::Client(link), ToConsensus::GetSilences(tag, ring)) => {
+                let silences = self.replicas.get_mut(ring).map(|replica| replica.silences(ctx));
+                ctx.reply(link, tag, Reply::Silences(silences.unwrap_or_default()))
+            }
             (Peer::Client(_), ToConsensus::Seen(certificate)) => {
                 self.replicas.visit(certificate.header.ring, |replica| replica.on_seen(ctx, certificate));
             }

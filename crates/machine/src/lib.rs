@@ -105,6 +105,7 @@ pub struct Recovered {
 pub struct Provenance {
     /// Whether the machine's memory, or the operator's mark, shows that the log has lost records that were synced (rule R2).
     pub is_short: bool,
-    /// A number that stays the same for as long as the machine's memory shows that the log has lost no record (rule R1).
+    /// A number that stays the same for as long as the machine's memory shows that the log has lost no record, and that the
+    /// server has not been stopped for [`keel_proof::limits::SOUND_FOR`] (rule R1).
     pub streak: Option<u64>,
 }

@@ -55,6 +55,9 @@ pub const PAGE_ITEMS: u32 = 1000;
 /// A page ends once its proof is this large, however few items it has.
 pub const PAGE_PROOF_BYTES: usize = 1024 * 1024;
 
+/// Rule R1: a vote log stops being sound this long after its server has stopped. A recovery that gives up a quorum waits for that.
+pub const SOUND_FOR: Duration = Duration::from_secs(60);
+
 /// A request may expire at most this long after the time of the header that includes it. That bounds the outcomes
 /// that a ring keeps (rule X1).
 pub const REQUEST_LIFETIME: Duration = Duration::from_secs(120);

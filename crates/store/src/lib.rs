@@ -278,6 +278,11 @@ impl Store {
         tally: Option<Tally>,
         unflushed: Vec<(ChunkId, Blob)>,
     ) -> io::Result<()> {
+        if let Some(stamper) = tally.as_ref().and_then(Tally::stamper) {
+            let (stamping, stopped) = mpsc::channel();
+            self.running.push(stamping);
+            self.spawn("store-stamp".into(), move |_| stamper.run(&stopped))?;
+        }
         let (sender, chores) = mpsc::sync_channel(background::CHORES);
         let reads = self.start_pack_writer(Part::Reads, &sender)?;
         self.queues.push((Part::Reads, reads));

@@ -22,7 +22,9 @@ use std::time::Instant;
 
 use keel_machine::{Disk, Dropped};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Need, Visited, Walk};
-use keel_proof::{Blob, Document, Hash, Key, ProjectId, RingId, Role, SealedKeys, SealedVersion, Time, Version};
+use keel_proof::{
+    Blob, Document, Hash, Key, ProjectId, RingId, Role, SealedKeys, SealedVersion, Time, Version,
+};
 
 use crate::device;
 use crate::shared::Shared;

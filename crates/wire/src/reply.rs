@@ -64,6 +64,8 @@ pub enum Reply {
     Layout(Option<keel_proof::LayoutProof>),
     /// The answer to `GetKept`.
     KeptOrders(Vec<keel_proof::Order>),
+    /// For each other member: the whole seconds since its last heartbeat, or since the server opened the ring (rule F9).
+    Silences(Vec<(keel_proof::ServerId, u64)>),
 }
 
 /// What a server that is short of room tells a client.

@@ -20,6 +20,7 @@ mod choose;
 mod content;
 mod deliver;
 mod fence;
+mod lapse;
 mod layout;
 mod losses;
 mod plan;
@@ -75,6 +76,8 @@ impl From<Error> for Detour {
 impl<T: Transport> Operator<T> {
     /// Runs until the rings save again and their new members have all their content. One ring's failure does not
     /// hold up the others. A ring that turns out to be splitting gives one result for each half.
+    ///
+    /// ⚠ Call [`Self::await_lapse`] first, unless the missing servers' machines have been powered off.
     pub async fn recover(
         &self,
         authority: &dyn Authority,

@@ -1,10 +1,12 @@
 //! Servers come back with saves that a recovery has dropped (rule F6).
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use rustix::process::Signal;
 
-use crate::harness::{eventually, succeeds};
+use crate::harness::{Process, eventually, succeeds};
 use crate::site_by_site::Installation;
 
 const LOST: [&str; 3] = ["a-1", "b-1", "c-1"];
@@ -48,6 +50,24 @@ fn the_servers_of_a_dropped_split_set_both_halves_aside_and_are_removed_without_
         let said = succeeds(&mut cluster.order(&[&[job], &LOST[..]].concat()));
         assert!(said.contains("a-1 keeps saves") && !said.contains("wipe"), "{said}");
     }
+}
+
+#[test]
+fn a_recovery_that_gives_up_a_quorum_waits_before_it_fences_anyone() {
+    let mut cluster = Installation::running();
+    cluster.add(&["a-2", "b-2", "c-2"]);
+    cluster.await_all_well();
+    LOST.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    // Only a survivor that has just started is sure not to have counted the minute already.
+    cluster.stop("d-1", Signal::KILL);
+    cluster.start("d-1");
+    let arguments = ["admin", "--yes", "--key", "bo/user.key", "recover", "--lost", &LOST.join(",")];
+    let mut job = Process(cluster.keel("ann", &arguments).stdout(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(job.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.starts_with("Waiting")));
+    drop(job);
+    LOST.iter().for_each(|name| cluster.start(name));
+    cluster.await_all_well();
 }
 
 #[test]

@@ -82,8 +82,13 @@ impl Installation {
         command
     }
 
+    /// A recovery does not wait for the logs of the servers that it gives up to lapse, which would take each test a minute.
     pub fn admin(&self, arguments: &[&str]) -> Command {
-        self.keel(ADMINISTRATORS[0], &[&["admin", "--yes"], arguments].concat())
+        let mut command = self.keel(ADMINISTRATORS[0], &[&["admin", "--yes"], arguments].concat());
+        if arguments.contains(&"recover") && arguments.contains(&"--lost") {
+            command.arg("--powered-off");
+        }
+        command
     }
 
     /// With a second administrator's key at hand.

@@ -97,6 +97,11 @@ impl SimulatedDisk {
         self.contents.lock().is_short = true;
     }
 
+    /// Has the machine's memory no longer vouch for the log.
+    pub fn end_streak(&self) {
+        self.contents.lock().streak += 1;
+    }
+
     /// Empties the page cache, as at the start of a process. Unless `is_cold`, the whole disk counts as cached.
     pub fn reset_page_cache(&self, is_cold: bool) {
         self.contents.lock().page_cache = is_cold.then(PageCache::default);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keel_adversary::{Attack, Campaign, Tally};
 use keel_machine::{Context, Event, Input, Part, Peer};
+use keel_proof::limits::SOUND_FOR;
 use keel_proof::{ServerId, SiteId, Time};
 use keel_wire::Message;
 
@@ -43,6 +44,9 @@ impl Sim {
                 sync_time: self.shape.sync_time,
             };
             host.started = self.event_queue.now;
+            if host.started - host.stopped >= SOUND_FOR {
+                host.disk.end_streak();
+            }
             let (now, disk, rng) = (host.clock(host.started), host.disk.clone(), host.rng.fork());
             host.process =
                 Some(Process::start(now, context, disk, &host.adversary, &self.shape, rng, &mut effects));
@@ -143,7 +147,11 @@ impl Sim {
 
     fn stop(&mut self, server: ServerId, power_cut: bool) {
         self.links.iter_mut().for_each(|links| links.disconnect(Node::Server(server)));
+        let now = self.event_queue.now;
         self.change(server, |host| {
+            if host.process.is_some() {
+                host.stopped = now;
+            }
             (host.process, host.paused, host.run) = (None, None, host.run + 1);
             host.disk.crash(power_cut, &mut host.rng);
         });

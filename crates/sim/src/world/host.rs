@@ -25,6 +25,8 @@ pub struct Host {
     /// Rises each time that the process stops, so that the tasks which a dead process scheduled are skipped.
     pub run: u32,
     pub started: Duration,
+    /// When its last process ended.
+    pub stopped: Duration,
     /// While the process is paused, the tasks that have come due. `None` if it is not paused.
     pub paused: Option<Vec<Task>>,
     pub reach: Reach,
@@ -59,6 +61,7 @@ impl Host {
             process: None,
             run: 0,
             started,
+            stopped: Duration::ZERO,
             paused: None,
             reach,
         }

@@ -8,6 +8,7 @@ mod catalog_lost_handover;
 mod cut_off;
 mod fetches;
 mod full_disks;
+mod lapses;
 mod leavers;
 mod lost_moves;
 mod lost_votes;

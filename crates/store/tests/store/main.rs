@@ -128,6 +128,61 @@ fn a_folder_that_is_marked_as_restored_keeps_its_log_and_is_short_until_a_run_ha
     assert!(!start_and_vote(&server).is_short);
 }
 
+/// Moves the stamp of the only tally in this folder by so many seconds.
+fn move_stamp(memory: &tempfile::TempDir, seconds: i64) {
+    let path = &files_in(memory.path())[0];
+    let mut bytes = fs::read(path).unwrap();
+    let stamp = bytes.last_chunk_mut().unwrap();
+    *stamp = u64::from_le_bytes(*stamp).wrapping_add_signed(seconds).to_le_bytes();
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_streak_lapses_a_minute_after_its_server_has_stopped_and_a_short_log_still_shows() {
+    let (server, memory, restore) = primary_with_a_snapshot();
+    for (seconds, goes_on) in [(-1, true), (-60, false), (3600, false)] {
+        let before = start_and_vote(&server).streak;
+        move_stamp(&memory, seconds);
+        let after = start_and_vote(&server);
+        assert_eq!((after.streak == before, after.is_short), (goes_on, false), "{seconds} s");
+    }
+    move_stamp(&memory, -60);
+    restore();
+    assert!(server.start().recovered.provenance.is_short);
+}
+
+#[test]
+fn a_server_that_runs_and_writes_nothing_keeps_its_streak() {
+    let (server, memory, _) = primary_with_a_snapshot();
+    let running = server.start();
+    move_stamp(&memory, -60);
+    let read = || fs::read(&files_in(memory.path())[0]).unwrap();
+    let stamp = |bytes: Vec<u8>| u64::from_le_bytes(*bytes.last_chunk().unwrap());
+    let old = stamp(read());
+    let is_stamped = (0..1200).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        stamp(read()) != old
+    });
+    let streak = running.recovered.provenance.streak;
+    drop(running);
+    assert!(is_stamped && server.start().recovered.provenance.streak == streak);
+}
+
+#[test]
+fn the_tally_of_an_earlier_release_shows_a_short_log_and_vouches_for_none() {
+    for is_restored in [false, true] {
+        let (server, memory, restore) = primary_with_a_snapshot();
+        let before = start_and_vote(&server).streak;
+        let tally = fs::File::options().write(true).open(&files_in(memory.path())[0]).unwrap();
+        tally.set_len(48).unwrap();
+        if is_restored {
+            restore();
+        }
+        let after = server.start().recovered.provenance;
+        assert_eq!((after.streak == before, after.is_short), (false, is_restored));
+    }
+}
+
 /// Some systems let any user link to another's file, and a server uses no tally that has a second name.
 #[test]
 fn a_tally_that_has_missed_a_run_vouches_for_no_log() {

@@ -1,5 +1,7 @@
 //! `keel admin recover`
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use keel_admin::{Bytes, Joiners, Operator, Recovered, Recovery, Withdrawal};
 use keel_proof::catalog::Record;
@@ -12,7 +14,7 @@ use crate::commands::user::exit::{is_unavailable, note, unavailable, usage};
 use crate::commands::user::show::date;
 
 /// Bring back the rings that have stopped saving for good. It says what is at risk before it acts.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
     /// The servers or sites that are gone for good, or are known to lie. They lose their seats, and are not waited for.
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
@@ -24,6 +26,10 @@ pub struct Args {
     /// Their projects lose any name that is taken before they are back and this command is run again.
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
     pass_over: Vec<RingId>,
+    /// The missing servers' machines have been powered off or rebooted. Without this, a recovery that gives up a quorum waits
+    /// until that has been silent for a minute.
+    #[arg(long)]
+    powered_off: bool,
 }
 
 impl Args {
@@ -81,7 +87,7 @@ async fn recover_catalog_first(admin_ctx: &mut AdminCtx, args: &Args, joiners: &
     {
         return Err(keel_admin::Error::LostRotation.into());
     }
-    let catalog = Args { lost: args.lost.clone(), ring: vec![RingId::CATALOG], pass_over: Vec::new() };
+    let catalog = Args { ring: vec![RingId::CATALOG], pass_over: Vec::new(), ..args.clone() };
     recover_rings(admin_ctx, &catalog, &admin_ctx.servers(&args.lost)?, joiners).await?;
     admin_ctx.refresh().await
 }
@@ -196,6 +202,9 @@ async fn recover_rings(
     let mut failed = stopped - plans.len();
     if !plans.is_empty() {
         admin_ctx.confirm(&format!("Fence and recover {} rings? This cannot be undone.", plans.len()))?;
+        if !args.powered_off {
+            operator.await_lapse(&plans, announce_wait).await;
+        }
         introduce_changed_addresses(admin_ctx, &plans).await?;
         for outcome in operator.seat_successors(&admin_ctx.keyring, &plans, joiners).await? {
             match outcome {
@@ -221,6 +230,13 @@ async fn recover_rings(
         return unavailable(format!("{failed} of {} rings still have no quorum", stopped.max(failed)));
     }
     Ok(())
+}
+
+fn announce_wait(left: Duration) {
+    say!(
+        "Waiting {} s, after which the missing servers can no longer confirm saves on their own.",
+        left.as_secs()
+    );
 }
 
 /// If the catalog goes back, its members may dial addresses that have been changed since.
@@ -322,7 +338,7 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
     }
     if missing.len() >= old.quorum() {
         lines.push(format!(
-            "  KEEP OFF   {}: together they could confirm saves that this ring never gets. Start them only while its new members run",
+            "  KEEP OFF   {}: if they still run, they can confirm saves that this ring never gets. Stop any that is only cut off",
             names(&missing)
         ));
     }
