@@ -1,6 +1,6 @@
 # KR62 and K110: a fresh read times out while rule R2 holds its ring for another
 
-**State:** open
+**State:** not fixed. It is one of the manual's limits.
 
 ## How it showed
 
@@ -34,6 +34,4 @@ Each trades a fork that is prevented today for a read that can be repeated.
 
 ## Tests
 
-These two in `sim/tests/seats/restores.rs` are expected to fail: `a_ring_that_cannot_resume_fails_no_fresh_read_in_another_ring` and `a_ring_whose_roll_call_has_ended_votes_in_time_for_a_fresh_read`.
-
-Three storms are expected to fail too, but their seeds show the bug only by luck. Seed 870212 once passed with no fix, until [FS8](FS8.md)'s new byte in a heartbeat brought the failure back. The second test sets up the same state on purpose, after a control in which no other ring waits.
+Two tests in `sim/tests/seats/restores.rs` set the state up on purpose, and require that the second read is answered. Three storms showed the bug only by luck, and seed 870212 has twice ceased to. They must break no other promise.
