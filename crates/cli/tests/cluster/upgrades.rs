@@ -14,9 +14,10 @@ use crate::harness::{KEEL, Process, STATUS, eventually, keel, succeeds};
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
 /// Each release, with the SHA-256 of its archive.
-const RELEASES: [(&str, &str); 2] = [
+const RELEASES: [(&str, &str); 3] = [
     ("0.1.0", "11ef3dcacfeca5551487c0c4688b7a0d39ff0fcb3e2718610b6217bd45e76f8b"),
     ("00a1d654", "52aa30c571dfb0d3913cd1c55493f3687fc42355833d45bb8a0ffb57e4c84f35"),
+    ("569b872d", "7dc3ebab1375e2e94df93b87aeb579ff631125beb5aeafc2a7e0d650386981fd"),
 ];
 
 const SERVERS: [&str; 5] = ["a-1", "b-1", "c-1", "d-1", "a-cache"];
@@ -138,6 +139,20 @@ fn the_snapshots_removed_projects_eras_and_cursors_of_every_release_go_on() {
 
         let log = archive.log_of("a-1");
         assert!(!log.contains("damaged"), "the server with content folders: {log}");
+    }
+}
+
+#[test]
+fn ended_rights_stay_ended_and_rotated_administrators_stay_in_office() {
+    for &release in &RELEASES[2..] {
+        let mut archive = Archive::unpack(release);
+        archive.start();
+        for person in ["otto", "walt"] {
+            let read = archive.command(person, "cat keel://reef/notes --timeout 60").output().unwrap();
+            assert_eq!((read.status.code(), &*read.stdout), (Some(6), &b""[..]), "{person}");
+        }
+        archive.run("admin", "admin set-quota reef 2GB --key profiles/deputy/user.key --yes");
+        assert!(archive.run("admin", "admin projects").contains("2.0 GB (set by the administrators)"));
     }
 }
 
