@@ -3,9 +3,9 @@
 use std::io;
 
 use bytes::Bytes;
-use keel_client::{Attributes, Error as Cause, Md5, Staged, origin_of};
+use keel_client::{Attributes, Error as Cause, Md5, Pick, Recency, Staged, origin_of};
 use keel_proof::content::CHUNK_BYTES;
-use keel_proof::{Condition, Key, Metadata};
+use keel_proof::{Condition, Key, Metadata, VersionNumber};
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -50,6 +50,25 @@ impl Writer {
     /// The version's labels, which may take 4,096 bytes in all. S3 shows those that begin with `x-amz-meta-`.
     pub fn metadata(&mut self) -> &mut Metadata {
         &mut self.metadata
+    }
+
+    /// Replaces the condition that [`Self::commit`] checks.
+    pub fn set_condition(&mut self, condition: Condition) {
+        self.condition = condition;
+    }
+
+    /// The number of the file's latest version, which may be a delete, or 0 if it has none. The answer is fresh,
+    /// whatever the handle's freshness is. It is `None` if this writer has a condition already.
+    pub fn basis(&self) -> Option<impl Future<Output = Result<VersionNumber>> + use<>> {
+        if self.condition != Condition::Always {
+            return None;
+        }
+        let user = self.keel.user.clone();
+        let key = self.key.clone();
+        Some(async move {
+            let latest = user.stat_stored(&key, Pick::Latest, Recency::Fresh).await?.value;
+            Ok(latest.map_or(VersionNumber(0), |version| version.number))
+        })
     }
 
     /// Appends these bytes. It waits while the upload is behind. After a failed or cancelled call, every other fails too.

@@ -37,7 +37,7 @@ struct Ended {
 }
 
 /// Reports a call's end when it is dropped, so a call that panics is reported too.
-struct Report(Arc<Ended>, u64);
+pub struct Report(Arc<Ended>, u64);
 
 impl Call {
     pub fn new<T>(work: impl Future<Output = keel::Result<T>> + Send + 'static) -> Self
@@ -50,6 +50,19 @@ impl Call {
                 as Answer
         };
         Self(Owned::new(Mutex::new(Some(Box::pin(work)))))
+    }
+
+    /// Runs the call on other threads, and keeps the result for `wait`.
+    pub fn spawn(&self, report: Option<Report>) -> PyResult<()> {
+        let work = self.take()?;
+        let task = AbortOnDropHandle::new(runtime()?.spawn(async move {
+            let _report = report;
+            work.await
+        }));
+        let panicked = |why: String| Box::new(|_: Python<'_>| Err(PyRuntimeError::new_err(why))) as Answer;
+        *self.0.lock() =
+            Some(Box::pin(async move { task.await.unwrap_or_else(|why| panicked(why.to_string())) }));
+        Ok(())
     }
 
     fn take(&self) -> PyResult<Work> {
@@ -73,15 +86,7 @@ impl Call {
 
     /// Runs the call on other threads. Once `completions` has given back the token, `wait` has the result.
     fn start(&self, completions: &Completions, token: u64) -> PyResult<()> {
-        let (work, report) = (self.take()?, Report(Arc::clone(&completions.0), token));
-        let task = AbortOnDropHandle::new(runtime()?.spawn(async move {
-            let _report = report;
-            work.await
-        }));
-        let panicked = |why: String| Box::new(|_: Python<'_>| Err(PyRuntimeError::new_err(why))) as Answer;
-        *self.0.lock() =
-            Some(Box::pin(async move { task.await.unwrap_or_else(|why| panicked(why.to_string())) }));
-        Ok(())
+        self.spawn(Some(Report(Arc::clone(&completions.0), token)))
     }
 
     fn cancel(&self) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keel::{Attributes, Kind, Timestamp};
+use keel::{Attributes, Condition, ErrorKind, Kind, Timestamp, VersionNumber};
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -101,6 +101,12 @@ impl Writer {
         Self(Owned::new(Arc::new(Mutex::new(Some(writer)))))
     }
 
+    fn take_with(&self, labels: BTreeMap<String, Vec<u8>>) -> PyResult<keel::Writer> {
+        let mut writer = self.lock()?.take().ok_or_else(unusable)?;
+        writer.metadata().extend(labels.into_iter().map(|(label, value)| (label, value.into())));
+        Ok(writer)
+    }
+
     fn lock(&self) -> PyResult<OwnedMutexGuard<Option<keel::Writer>>> {
         Arc::clone(&self.0).try_lock_owned().map_err(|_| unusable())
     }
@@ -116,14 +122,35 @@ impl Writer {
 
     /// `stat` has the permissions, and the modification time in nanoseconds.
     fn commit(&self, labels: BTreeMap<String, Vec<u8>>, stat: Option<(u32, i128)>) -> PyResult<Call> {
-        let mut writer = self.lock()?.take().ok_or_else(unusable)?;
-        writer.metadata().extend(labels.into_iter().map(|(label, value)| (label, value.into())));
+        let mut writer = self.take_with(labels)?;
         if let Some((mode, time)) = stat {
             let (seconds, nanos) = (time.div_euclid(NANOS_A_SECOND), time.rem_euclid(NANOS_A_SECOND));
             let modified = Timestamp { seconds: seconds.try_into()?, nanos: nanos as u32 };
             writer.set_attributes(Attributes::new(Kind::File, mode, modified));
         }
         Ok(Call::new(async move { Ok(writer.commit().await?.version.0) }))
+    }
+
+    /// Begins to read the number of the file's latest version, unless the writer has a condition.
+    fn read_basis(&self) -> PyResult<Option<Call>> {
+        let Some(basis) = self.lock()?.as_ref().ok_or_else(unusable)?.basis() else { return Ok(None) };
+        let call = Call::new(async move { Ok(basis.await?.0) });
+        call.spawn(None)?;
+        Ok(Some(call))
+    }
+
+    /// Commits if the latest version has this number. Otherwise the result is `None`, and not an exception, which
+    /// could not be made while Python exits.
+    fn commit_over(&self, labels: BTreeMap<String, Vec<u8>>, basis: u64) -> PyResult<Call> {
+        let mut writer = self.take_with(labels)?;
+        writer.set_condition(Condition::Version(VersionNumber(basis)));
+        Ok(Call::new(async move {
+            match writer.commit().await {
+                Ok(saved) => Ok(Some(saved.version.0)),
+                Err(error) if error.kind() == ErrorKind::Conflict => Ok(None),
+                Err(error) => Err(error),
+            }
+        }))
     }
 }
 

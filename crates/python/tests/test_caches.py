@@ -89,7 +89,7 @@ def test_a_transaction_of_simplecache_reads_what_it_has_written(fs, name):
     assert fs.find(name) == [f"{name}/b", f"{name}/d/a"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue CL11")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit of Python, in guarantees.md")
 @pytest.mark.parametrize("call", ["write_bytes", "write_text", "put", "put_file"])
 def test_a_caches_transaction_holds_back_every_kind_of_write(fs, cache, name, tmp_path, call):
     fs.pipe(path := f"{name}/a", b"old")

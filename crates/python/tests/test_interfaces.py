@@ -65,7 +65,8 @@ def test_private_stays_private(user, project, name):
     assert paths(project) == ["plain/a"]
 
 
-@through(Command, Sync, Web, RT1=[Python])
+# In Python, the program names what to delete, and nobody can be asked.
+@through(Command, Sync, Web)
 def test_nothing_is_erased_for_good_unasked(user, project, name):
     project.write("d/a", b"1")
     user.clear(f"{name}/d")

@@ -209,7 +209,7 @@ def test_a_download_is_on_the_disk_before_it_replaces_a_file(fs, name, tmp_path,
     assert synced == [(4, "old")]
 
 
-@pytest.mark.xfail(strict=True, reason="known issue FP20")
+@pytest.mark.xfail(strict=True, reason="a limit of Python, in guarantees.md")
 def test_fsspecs_open_never_takes_a_folder_for_the_file_of_its_name(fs, name):
     fs.pipe(f"{name}/x", b"file")
     with pytest.raises(IsADirectoryError), fsspec.open(f"keel://{name}/x/", "wb"):

@@ -210,11 +210,11 @@ def test_an_option_that_would_be_ignored_is_refused(fs, name):
     assert fs.cat([a, b]) == {a: b"a", b: b"b"}
 
 
-def test_all_that_holds_with_the_oldest_fsspec(tmp_path):
+def test_all_that_holds_with_the_oldest_fsspec():
     tests = Path(__file__).parent
     [needed] = tomllib.loads((tests / "../../../pyproject.toml").read_text())["project"]["dependencies"]
-    run(sys.executable, "-m", "pip", "install", "--no-deps", "--target", tmp_path, needed.replace(">=", "=="))
-    path = f"{tmp_path}:{os.environ.get('PYTHONPATH', '')}"
+    [oldest] = Path(os.environ["OLDEST_FSSPEC"]).glob(f"lib/*/site-packages/{needed.replace('>=', '-')}.dist-info")
+    path = f"{oldest.parent}:{os.environ.get('PYTHONPATH', '')}"
     files = [__file__, tests / "test_caches.py", tests / "test_several_updates.py"]
     # pandas asks for a later one.
     chosen = "not (oldest or a_tool_closes or a_handler)"

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
@@ -12,7 +12,14 @@ use super::{dist, python, tools};
 
 /// Runs the package's tests. `keel`, `keel-lab` and the package's compiled half must have been built.
 pub fn test(arguments: &[String]) -> Result<()> {
-    run(python::pytest("python", "crates/python/tests")?.args(arguments).env("PYTHONPATH", lay_out()?))
+    let mut pytest = python::pytest("python", "crates/python/tests")?;
+    pytest.env("PYTHONPATH", lay_out()?).env("OLDEST_FSSPEC", install_oldest_fsspec()?);
+    run(pytest.args(arguments))
+}
+
+/// Returns the folder of an environment that has nothing else.
+pub fn install_oldest_fsspec() -> Result<PathBuf> {
+    Ok(python::install("oldest-fsspec", Path::new("crates/python/tests/oldest-fsspec.txt"))?.join(".."))
 }
 
 /// Returns a folder from which Python can import the package.

@@ -1,0 +1,47 @@
+# Closing saves
+
+**Decided:** in Python, closing a file saves it, whoever closes it and why, and a file that is dropped is closed for you. Only `discard()`, or an exception that leaves the `with` of that file or of a transaction, saves nothing.
+It holds. The code is in `python/keel/_writer.py`, `_forgotten.py` and `_open_files.py`.
+
+## The problem
+
+The package used to guess whether a `close` came from a program that had failed. It read its callers' bytecode, searched the C stack for DuckDB's `AbortWrite`, and patched `ThreadPoolExecutor.submit`.
+That took 57 bugs, three fixes were taken back, and eight losses stayed open. A failed program and click 8.1 make the very same calls, and need opposite results. So every guess drops some sound program's file.
+
+## The options
+
+A model's study ran 157 programs on each store. Each finds a good file, and writes over it.
+
+| programs | a good result | a local disk | s3fs | guessing | closing saves |
+|---|---|---|---|---|---|
+| 37 sound ones | saved | 33 | 31 | 34 | 37 |
+| 17 sound ones that never close | saved | 15 | 8 | 0 | 15 |
+| 15 failing ones, with `with` or a tool | old file kept | 1 | 0 | 15 | 12 |
+| 49 failing or unclosed ones | old file kept | 4 | 11 | 36 | 6 |
+| 39 failing ones, in a transaction | old file kept | 36 | 38 | 39 | 38 |
+
+The fourth row is the price. Thirty programs now save what they wrote, as they do on a local disk, and the earlier version stays in the history. The guessing design is that of 569b872d.
+
+Two more were not built. Saving only at the exit breaks P113, since `close` would return with no certificate. `keel run --atomic`, which publishes a job's files on exit code 0, is sound, and may come later: only a parent knows that a job failed.
+
+## A dropped file must not undo later work
+
+A failed attempt's file may be collected after its retry has saved the whole. s3fs then puts the part on top. So each `open` for writing begins a read of the file's latest number, and does not wait for it.
+A dropped file is committed on the condition of that number. A file that has a condition already, as in modes `x` and `a`, begins no read.
+
+The study's trial read again and compared, before a plain commit. Its second reader, a model, found four faults in that:
+
+| fault | now |
+|---|---|
+| Another process could save between the check and the commit. | The ring checks. |
+| `file = fs.open(...)` in a loop drops each writer just after it has opened the next. The last, whole file then had "a later version", and was discarded with exit code 0. | A process ranks its saves by when they began. One that began earlier only moves the condition on. |
+| Under `max_stale`, or in a job, both reads could be stale. | The read is always fresh. |
+| A colleague's save made a sound program's dropped file vanish, with exit code 0. | Only the process's own later save is taken for a retry. Anyone else's gives exit code 1. |
+
+A file that another process created and deleted meanwhile now counts as changed too, since the condition names the delete's number.
+
+The cost is one fresh read for each `open` that has no condition. It is cancelled when the file is closed, and nobody waits for it.
+
+## A wrong guess
+
+To say that a file which was dropped after a crash may be a part, we first read `sys.last_value` in the destructor. Python clears that before it drops the program's globals. An exit handler now notes the exception's type.
