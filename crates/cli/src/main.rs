@@ -3,13 +3,17 @@
 mod commands;
 mod version;
 
-use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::{env, fs};
 
 use anyhow::Context;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::error::ErrorKind;
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use keel_client::HOME_VARIABLE;
+
+use crate::commands::typed;
 
 #[global_allocator]
 static ALLOCATOR: keel_server::Recycling<keel_server::Heap> = keel_server::Recycling(keel_server::Heap);
@@ -60,8 +64,17 @@ fn main() {
     unsafe { libc::_exit(number.into()) }
 }
 
+fn parse() -> Cli {
+    let mut keel = typed::with_checked_paths(Cli::command());
+    let matches = keel.get_matches_mut();
+    if let Some(Err(why)) = env::var_os(HOME_VARIABLE).map(|home| typed::local_path(home.into())) {
+        keel.error(ErrorKind::InvalidValue, format!("{HOME_VARIABLE}: {why}")).exit();
+    }
+    Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.format(&mut keel).exit())
+}
+
 fn run() -> ExitCode {
-    let Cli { mut command, options } = Cli::parse();
+    let Cli { mut command, options } = parse();
     if let Command::Operator(commands::admin::Command::Admin { signing, .. }) = &mut command {
         signing.gather_keys(Cli::command());
     }

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use keel_chunks::Periods;
 use keel_net::{Address, Listener};
 use keel_proof::{Role, Server};
-use serde::de::Error as _;
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::memory::Shares;
@@ -23,6 +23,10 @@ const LEAST_BYTES: u64 = 100_000;
 const LEAST_REFILL_RATE: u64 = 2_000_000;
 
 const LEAST_SECONDARY_MEMORY: u64 = 100_000_000;
+
+const LEAST_PRIMARY_MEMORY: u64 = 128 << 20;
+
+const LEAST_UPLOAD_MINUTES: u64 = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
@@ -51,11 +55,11 @@ pub struct Config {
     /// time. At least 10.
     pub upload_minutes: u64,
     /// How fast a primary reads back what it stores, to find damage.
-    #[serde(deserialize_with = "size")]
+    #[serde(deserialize_with = "rate")]
     pub scrub_bytes_per_second: NonZero<u64>,
     /// How fast a primary refills its own disk, gives content to those that refill theirs, and reads back a ring that a
     /// member has left. Each has this much.
-    #[serde(deserialize_with = "size")]
+    #[serde(deserialize_with = "rate")]
     pub refill_bytes_per_second: NonZero<u64>,
 }
 
@@ -79,14 +83,27 @@ impl Default for Config {
 
 /// Reads a number of bytes, or a size with its unit, such as "10GB".
 fn size<'de, D: Deserializer<'de>, T: TryFrom<u64>>(from: D) -> Result<T, D::Error> {
-    let bytes = match toml::Value::deserialize(from)? {
+    bytes_in(toml::Value::deserialize(from)?)
+}
+
+/// As [`size`]. But a link's rate is given in bits, so a small `b` could mean either.
+fn rate<'de, D: Deserializer<'de>, T: TryFrom<u64>>(from: D) -> Result<T, D::Error> {
+    let value = toml::Value::deserialize(from)?;
+    if value.as_str().is_some_and(|text| text.trim_end().ends_with('b')) {
+        return Err(D::Error::custom(format!("{value} could mean bits; give bytes, as in \"100MB\"")));
+    }
+    bytes_in(value)
+}
+
+fn bytes_in<E: Error, T: TryFrom<u64>>(value: toml::Value) -> Result<T, E> {
+    let bytes = match value {
         toml::Value::Integer(bytes) => bytes.try_into().ok(),
         toml::Value::Float(bytes) => (bytes >= 0.0 && bytes.fract() == 0.0).then_some(bytes as u64),
         toml::Value::String(text) => text.trim().parse().ok().map(|size: ByteSize| size.0),
         _ => None,
     };
-    let bytes = bytes.ok_or_else(|| D::Error::custom("give a size, such as \"10GB\" or \"64GiB\""))?;
-    bytes.try_into().map_err(|_| D::Error::custom("this cannot be 0"))
+    let bytes = bytes.ok_or_else(|| E::custom("give a size, such as \"10GB\" or \"64GiB\""))?;
+    bytes.try_into().map_err(|_| E::custom("this cannot be 0"))
 }
 
 impl Config {
@@ -105,6 +122,12 @@ impl Config {
         }
         if role == Role::Secondary && (1..LEAST_SECONDARY_MEMORY).contains(&self.memory_bytes) {
             return Err("a secondary needs a memory_bytes of at least \"100MB\"".into());
+        }
+        if role == Role::Primary && (1..LEAST_PRIMARY_MEMORY).contains(&self.memory_bytes) {
+            return Err("a primary needs a memory_bytes of at least \"128MiB\"".into());
+        }
+        if self.upload_minutes < LEAST_UPLOAD_MINUTES {
+            return Err(format!("upload_minutes must be at least {LEAST_UPLOAD_MINUTES}"));
         }
         if self.refill_bytes_per_second.get() < LEAST_REFILL_RATE {
             return Err("refill_bytes_per_second must be at least \"2MB\"".into());
@@ -167,7 +190,7 @@ impl Config {
 
     pub(crate) fn periods(&self) -> Periods {
         Periods {
-            lease: Duration::from_secs(self.upload_minutes.max(10).saturating_mul(60)),
+            lease: Duration::from_secs(self.upload_minutes.max(LEAST_UPLOAD_MINUTES).saturating_mul(60)),
             scrub_bytes_per_second: self.scrub_bytes_per_second,
             refill_bytes_per_second: self.refill_bytes_per_second,
             pass_bytes: self.memory(Role::Primary).passes,

@@ -10,6 +10,6 @@ pub mod run;
 pub mod s3;
 pub mod serve;
 mod stop;
-mod typed;
+pub mod typed;
 pub mod user;
 pub mod web;

@@ -1,10 +1,12 @@
-//! Times, ages and sizes as people type them. Every command reads them here.
+//! Times, ages, sizes and local paths as people type them. Every command reads them here.
 //!
 //! Case and spaces do not matter. What people read in two ways is refused, with both spellings that would do.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, fmt::rfc2822};
@@ -15,6 +17,8 @@ use super::user::show;
 
 /// From here on, a size with no unit is in bytes.
 const PLAINLY_BYTES: f64 = 1e6;
+
+const DATE: &str = "2027-03-01";
 
 /// A number, or `None` for no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +47,10 @@ pub fn wait(text: &str) -> Result<Duration, String> {
 /// for good.
 pub fn retention(text: &str) -> Result<Limit, String> {
     refuse_units(text, &["m", "M", "ms", "MS"])?;
-    limit(text, |text| duration(text).map(|time| time.as_secs()))
+    limit(text, |text| match duration(text) {
+        Ok(time) => Ok(time.as_secs()),
+        Err(why) => Err(format!("{why}; give a time such as 30d, or unlimited")),
+    })
 }
 
 pub fn count(text: &str) -> Result<Limit, String> {
@@ -67,8 +74,12 @@ pub fn size_limit(text: &str) -> Result<Limit, String> {
 /// Parses a time in the past, or an age. `keel log` shows whole seconds, so a time without a fraction means the end
 /// of that second. A date alone is the very start of its day.
 pub fn moment(text: &str) -> Result<Time, String> {
+    moment_in(text, &TimeZone::system())
+}
+
+fn moment_in(text: &str, zone: &TimeZone) -> Result<Time, String> {
     let text = text.trim();
-    let Some(stamp) = timestamp(text) else {
+    let Some(stamp) = timestamp(text, zone)? else {
         let age = text.strip_suffix("ago").unwrap_or(text);
         refuse_units(age, &["M"])?;
         return duration(age).map(|age| keel_net::now() - age).map_err(|_| {
@@ -82,18 +93,35 @@ pub fn moment(text: &str) -> Result<Time, String> {
     }
     let has_fraction =
         text.as_bytes().windows(2).any(|pair| b".,".contains(&pair[0]) && pair[1].is_ascii_digit());
-    Ok(if has_fraction || text.len() == "2027-03-01".len() { time } else { Time(time.0 + 999_999) })
+    Ok(if has_fraction || text.len() == DATE.len() { time } else { Time(time.0 + 999_999) })
 }
 
-/// A time with its offset from UTC, or else in UTC. A date alone is the start of that day.
-fn timestamp(text: &str) -> Option<Timestamp> {
+/// A time with its offset from UTC. It may lack that only if this machine's zone is UTC.
+fn timestamp(text: &str, zone: &TimeZone) -> Result<Option<Timestamp>, String> {
     // A zone's name in brackets would be skipped, and a row of digits could be a date or a number of seconds.
     if text.contains('[') || !text.contains(['-', ':']) {
-        return None;
+        return Ok(None);
     }
     let joined = text.replace(" UTC", "Z").replace(" +", "+").replace(" -", "-");
-    let in_utc = || TimeZone::UTC.to_timestamp(joined.parse::<DateTime>().ok()?).ok();
-    joined.parse().ok().or_else(in_utc).or_else(|| as_in_mail(text))
+    // Without its colon, `09-12` would be nine o'clock at the offset of twelve hours.
+    let has_only_an_hour = joined.len() > DATE.len() && !joined.contains(':');
+    if has_only_an_hour {
+        return Ok(None);
+    }
+    if let Some(stamp) = joined.parse().ok().or_else(|| as_in_mail(text)) {
+        return Ok(Some(stamp));
+    }
+    let Ok(clock) = joined.parse::<DateTime>() else { return Ok(None) };
+    let Ok(stamp) = TimeZone::UTC.to_timestamp(clock) else { return Ok(None) };
+    let offset = zone.to_offset(stamp);
+    if offset.is_zero() && zone.following(stamp).next().is_none() {
+        return Ok(Some(stamp));
+    }
+    let local = zone.to_timestamp(clock).map_err(|error| error.to_string())?;
+    Err(format!(
+        "this machine's time zone is not UTC, so give the offset: {} for the time here, or {clock}Z for UTC",
+        local.display_with_offset(zone.to_offset(local))
+    ))
 }
 
 /// What `date -R` prints. Its parser takes a zone's name for UTC or for an American zone, so only UTC's own pass.
@@ -101,6 +129,32 @@ fn as_in_mail(text: &str) -> Option<Timestamp> {
     let zone = text.split('(').next()?.split_whitespace().last()?.to_ascii_uppercase();
     let is_plain = zone.starts_with(['+', '-']) || ["UTC", "UT", "GMT", "Z"].contains(&&*zone);
     Some(rfc2822::parse(text).ok().filter(|_| is_plain)?.timestamp())
+}
+
+/// Refuses a local path that was meant for a shell to expand. A name such as Word's `~$a.docx` is spared if it exists.
+pub fn local_path(path: PathBuf) -> Result<PathBuf, String> {
+    let text = path.to_string_lossy();
+    let first = text.split('/').next().unwrap_or_default();
+    // An earlier mistake may have left such a folder, which must not hide the next.
+    let is_home = ["~", "$HOME", "${HOME}"].contains(&first);
+    if is_home || first.starts_with(['~', '$']) && Path::new(first).symlink_metadata().is_err() {
+        return Err(format!(
+            "no shell has expanded {first:?}. Write the full path, or put ./ before it if that is really its name"
+        ));
+    }
+    Ok(path)
+}
+
+/// Has every path that this command or a subcommand takes pass [`local_path`].
+pub fn with_checked_paths(command: clap::Command) -> clap::Command {
+    let path = clap::value_parser!(PathBuf).type_id();
+    let command = command.mut_args(|argument| {
+        if argument.get_value_parser().type_id() != path {
+            return argument;
+        }
+        argument.value_parser(PathBufValueParser::new().try_map(local_path))
+    });
+    command.mut_subcommands(with_checked_paths)
 }
 
 fn limit(text: &str, parse: impl Fn(&str) -> Result<u64, String>) -> Result<Limit, String> {
@@ -126,6 +180,23 @@ fn refuse_units(text: &str, refused: &[&str]) -> Result<(), String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn moment(text: &str) -> Result<Time, String> {
+        moment_in(text, &TimeZone::UTC)
+    }
+
+    #[test]
+    fn a_time_needs_its_offset_unless_the_zone_is_utc() {
+        for (zone, offset) in [("PST8PDT,M3.2.0,M11.1.0", "-08:00"), ("GMT0BST,M3.5.0/1,M10.5.0", "+00:00")] {
+            let zone = TimeZone::posix(zone).unwrap();
+            let why = moment_in("2020-03-01 09:00", &zone).unwrap_err();
+            assert!(why.contains(&format!("2020-03-01T09:00:00{offset} for the time here")), "{why}");
+            assert!(moment_in("2020-03-01", &zone).is_err());
+            assert_eq!(moment_in("2020-03-01T09:00:00Z", &zone), moment("2020-03-01 09:00"));
+            assert!(moment_in("2h", &zone).is_ok());
+        }
+        assert!(moment("2020-03-01 09-12").is_err());
+    }
 
     #[test]
     fn a_unit_that_people_read_in_two_ways_is_refused() {

@@ -80,6 +80,10 @@ fn a_value_that_cannot_work_is_refused_with_the_cause() {
     let typist = Typist::new();
     for (setting, cause) in [
         ("memory_bytes = 8", "memory_bytes is only 8 bytes"),
+        ("memory_bytes = \"2MB\"", "a primary needs a memory_bytes of at least"),
+        ("upload_minutes = 2", "upload_minutes must be at least 10"),
+        ("refill_bytes_per_second = \"100Mb\"", "could mean bits"),
+        ("scrub_bytes_per_second = \"100 mb\"", "could mean bits"),
         ("cache_bytes = 500", "cache_bytes is only 500 bytes"),
         ("scrub_bytes_per_second = \"16\"", "is only 16 bytes"),
         ("scrub_bytes_per_second = 0", "cannot be 0"),
@@ -95,6 +99,7 @@ fn a_value_that_cannot_work_is_refused_with_the_cause() {
     typist.is_refused("a = {  }", "a = { d = 900 }", "a and d have two round trips, 900 and 100");
     typist.is_refused("b = { a = 100 }", "b = { a = -100 }", "a round trip is from 0");
     typist.is_refused("b = { a = 100 }", "b = { a = \"0.1s\" }", "a round trip is from 0");
+    typist.is_refused("b = { a = 100 }", "b = { a = 0.100 }", "round trips are in milliseconds");
     typist.is_refused("a = {  }", "a = {}\nA = { a = 1, b = 1, c = 1, d = 1 }", "differ only in case");
     typist.is_refused("name = \"test\"", "name = \" \"", "name is empty");
     for folder in ["keel", "~/keel", "/srv/../keel", "/", ""] {
@@ -108,6 +113,19 @@ fn a_value_that_cannot_work_is_refused_with_the_cause() {
 }
 
 #[test]
+fn a_file_in_utf_16_works_and_one_in_latin_1_is_refused_with_its_line() {
+    let typist = Typist::new();
+    let init = |bytes: Vec<u8>| {
+        fs::write(typist.cluster.path("typed.toml"), bytes).unwrap();
+        typist.cluster.admin(&["init", "typed.toml"])
+    };
+    fails(&mut init([b"\n# Troms\xf8\n", typist.sound.as_bytes()].concat()), 1, "line 2 is not in UTF-8");
+    succeeds(&mut init(
+        format!("\u{feff}{}", typist.sound).encode_utf16().flat_map(u16::to_le_bytes).collect(),
+    ));
+}
+
+#[test]
 fn ordinary_spellings_mean_what_they_say() {
     let typist = Typist::new();
     let sizes = "[config]\ncache_bytes = '10GB'\nmemory_bytes = ' 1.5 gib'\nscrub_bytes_per_second = 8e6";
@@ -115,7 +133,7 @@ fn ordinary_spellings_mean_what_they_say() {
     let read = (config.cache_bytes, config.memory_bytes, config.scrub_bytes_per_second.get());
     assert_eq!(read, (10_000_000_000, 3 << 29, 8_000_000));
 
-    for (trip, ms) in [("30.5", 31), ("'30 ms'", 30), ("'30ms'", 30), ("0.3", 1)] {
+    for (trip, ms) in [("30.5", 31), ("'30 ms'", 30), ("'30ms'", 30), ("'0.3 ms'", 1)] {
         let directory =
             typist.founds("b = { a = 100 }", &format!("b = {{ a = {trip} }}")).directory().unwrap();
         let [a, b] = ["a", "b"].map(|site| directory.site_named(site).unwrap());

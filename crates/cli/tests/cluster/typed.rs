@@ -34,6 +34,32 @@ fn another_tools_address_never_becomes_a_local_folder() {
 }
 
 #[test]
+fn a_path_or_time_or_stream_that_could_mean_something_else_changes_nothing() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    for path in ["~/incoming", "$HOME/incoming", "${DATA}/incoming", "~ada/incoming"] {
+        for command in ["sync keel://demo", "cp keel://demo/hello.txt", "back-up-key", "admin prepare"] {
+            shell.fails(&format!("{command} {path}"), 2, "no shell has expanded");
+        }
+        shell.fails(&format!("pending --journals={path}"), 2, "no shell has expanded");
+        fails(shell.command("admin keygen").env(HOME_VARIABLE, path), 2, "no shell has expanded");
+        assert!(!shell.path(path.split('/').next().unwrap()).exists());
+    }
+    shell.write("~$report.docx", "kept");
+    shell.run("cp ~$report.docx keel://demo/a");
+    shell.run("cp keel://demo/a ./~");
+
+    let mut at_a_date = shell.command("cat --at 2020-03-01 keel://demo/a");
+    fails(at_a_date.env("TZ", "JST-9"), 2, "2020-03-01T00:00:00+09:00 for the time here");
+
+    let said = shell
+        .script("keel cp - keel://demo/a <&- 2>&1 || echo $?; keel cat keel://demo/a 2>&1 >&- || echo $?");
+    assert_eq!(said.matches(" is closed").count(), 2, "{said}");
+    assert_eq!(said.lines().filter(|line| *line == "1").count(), 2, "{said}");
+    assert_eq!(shell.run("cat keel://demo/a"), "kept");
+}
+
+#[test]
 fn an_invitation_works_as_an_editor_or_a_mail_program_saves_it() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
@@ -102,7 +128,11 @@ fn ordinary_spellings_work_and_what_is_missing_names_the_way() {
         shell.fails(line, 2, "give a unit, as in 500GB");
     }
     shell.fails("admin invite una --valid 30M --yes", 2, "minutes or months");
-    shell.fails("restore --at 2020-01-07 keel://demo/hello.txt", 3, "going back to 2020-01-07T00:00:00");
+    shell.fails(
+        "restore --at 2020-01-07T00:00:00.0Z keel://demo/hello.txt",
+        3,
+        "going back to 2020-01-07T00:00:00",
+    );
     shell.fails("find keel://demo -name *.txt", 2, "keel ls -r");
     shell.fails("project rename p q", 2, "keel mv -r");
 

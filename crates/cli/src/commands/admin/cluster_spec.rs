@@ -5,6 +5,7 @@ use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use encoding_rs::UTF_8;
 use keel_net::Address;
 use keel_proof::{Administrators, PublicKey, Role, Server, ServerId, Site, SiteId, VotingKeys};
 use keel_server::Config;
@@ -65,10 +66,20 @@ fn usual_folder() -> String {
     "/var/lib/keel".into()
 }
 
+/// Decodes UTF-8, or UTF-16 with a byte order mark.
+fn text_of(file: &[u8]) -> Result<String> {
+    let (text, _, is_malformed) = UTF_8.decode(file);
+    if is_malformed {
+        let line = 1 + text.lines().take_while(|line| !line.contains(char::REPLACEMENT_CHARACTER)).count();
+        bail!("line {line} is not in UTF-8; save the file in that encoding");
+    }
+    Ok(text.into_owned())
+}
+
 impl ClusterSpec {
     pub fn read(file: &Path) -> Result<Self> {
         let read = || {
-            let cluster_spec: Self = toml::from_slice(&std::fs::read(file)?)?;
+            let cluster_spec: Self = toml::from_str(&text_of(&std::fs::read(file)?)?)?;
             cluster_spec.administrators()?;
             unit::check_folder(&cluster_spec.folder)?;
             cluster_spec.check_sites()?;
@@ -239,6 +250,11 @@ impl TryFrom<toml::Value> for RoundTrip {
     type Error = &'static str;
 
     fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
+        if value.as_float().is_some_and(|number| number > 0.0 && number < 1.0) {
+            return Err(
+                "round trips are in milliseconds, so 0.030 s is 30. For less than 1, write the unit: \"0.3 ms\"",
+            );
+        }
         let ms = match value {
             toml::Value::Integer(ms) => Some(ms as f64),
             toml::Value::Float(ms) => Some(ms),

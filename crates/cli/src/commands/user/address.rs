@@ -74,6 +74,7 @@ impl Place {
     /// folder that looks like a copy made elsewhere. As for `scp`, a colon before the first slash makes one. A name is
     /// spared if it exists already, or if that colon is in a time of day, as in `run-09:30.log`.
     fn local(path: PathBuf) -> Result<Self, String> {
+        let path = typed::local_path(path)?;
         let text = path.to_string_lossy();
         let first = text.split('/').next().unwrap_or_default();
         // An earlier mistake may have left a folder named `s3:`, which must not hide the next.

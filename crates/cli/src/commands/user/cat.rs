@@ -58,7 +58,7 @@ pub async fn write_out(
     version: Option<u64>,
     bytes: Bytes,
 ) -> Result<()> {
-    let mut output = pipes::output();
+    let mut output = pipes::output()?;
     let found = user_ctx.find_all(addresses, version).await.into_iter();
     let mut files = found.map(|found| found.and_then(|it| Ok((it.open()?, it.address)))).peekable();
     while let Some((file, address)) = files.next().transpose()? {

@@ -30,8 +30,8 @@ pub struct Args {
     /// Work on this folder, and all below it.
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
-    /// Bring back what was there at this time, or this long ago (90min, 2d). A time with no offset is in UTC, as in
-    /// `keel log`, and a date alone is the start of that day.
+    /// Bring back what was there at this time, or this long ago (90min, 2d). A time needs its offset, unless this
+    /// machine's zone is UTC. A date alone is the start of that day.
     #[arg(long, value_name = "TIME", value_parser = typed::moment)]
     at: Option<Time>,
     /// Also delete the files that were not there at that time, once every other file has come back.

@@ -222,7 +222,10 @@ impl Sources {
         named: &mut impl Iterator<Item = Result<Stored>>,
     ) -> Result<()> {
         match (source, &args.destination) {
-            (Place::Standard, _) => self.add_file(String::new(), Source::Stream(|| Box::new(pipes::input()))),
+            (Place::Standard, _) => {
+                pipes::require_input()?;
+                self.add_file(String::new(), Source::Stream(|| Box::new(pipes::input())))
+            }
             (Place::Keel(folder), _) if args.recursive => {
                 let mut listing =
                     Listing::of_keel(user_ctx.session(), &user_ctx.remote(folder).await?, excludes).await?;
