@@ -59,6 +59,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [One budget for a gateway](one-budget-for-a-gateway.md): the gateways on the library, and downloads that never wait for memory
 - [Serving outsiders](serving-outsiders.md): a public gateway, and what tokens and certificates would have leaked
 - [Python, and jobs](python.md): surviving a fork, `keel run`, and hashing outside the lock
+- [Closing saves](closing-saves.md): why Python no longer guesses whether a program has failed
 - [A listing answers lookups](a-listing-answers-lookups.md): only at the floor, and why two reading jobs stay slower than plain S3
 - [The trees of secondaries](the-trees-of-secondaries.md): who follows whom
 - [Pushing or pulling content](pushing-or-pulling-content.md): we built both
@@ -133,6 +134,8 @@ Language models wrote every entry, and made every review and check that one repo
 - [A model of the commands](a-model-of-the-commands.md): the real binary, killed at random, while rings split and move
 - [The independent check](the-independent-check.md): every promise, by models that wrote none of the code
 - [A short check](a-short-check.md): cores for each cluster, and one outside checker
+- [One build for all tests](one-build-for-all-tests.md): shared features, and what a commit no longer compiles
+- [Where the time goes](where-the-time-goes.md): the peak on 24 machines, by phase, by stage and by what each machine did
 - [Checking beyond the assumptions](checking-beyond-the-assumptions.md): runs that lose saves, a number with no era, and a last copy
 - [Checking mounts, snapshots and the new loop](checking-mounts-and-the-new-loop.md): a removed draft, a slow change of leader, and logs that tell their own history
 - [Checking shortages](checking-shortages.md): saves that are told "not saved", a watch in conflict with itself, and starved runs

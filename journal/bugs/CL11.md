@@ -1,6 +1,6 @@
 # CL11: a failed transaction saves what `pipe` wrote
 
-**State:** open
+**State:** not fixed, and now one of the manual's limits: `pipe` returns only with a certificate. What follows was written under the rule that [closing saves](../closing-saves.md) has replaced.
 
 ## How it showed
 

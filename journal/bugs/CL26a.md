@@ -1,6 +1,6 @@
 # CL26a: a failed program saved a part, if another thread closed its file
 
-**State:** narrowed. [CL26b](CL26b.md) has the rest.
+**State:** its fix was a guess, and has been removed on purpose: [closing saves](../closing-saves.md).
 
 ## How it showed
 

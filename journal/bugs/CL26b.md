@@ -1,6 +1,6 @@
 # CL26b: a failed program saved a part, if a pool closed its file through a lambda or a wrapper
 
-**State:** narrowed. What is left is the known issue CL26c.
+**State:** its fix was a guess, and has been removed on purpose: [closing saves](../closing-saves.md).
 
 ## How it showed
 

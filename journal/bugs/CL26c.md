@@ -1,6 +1,6 @@
 # CL26c: a failed program saves a part, if its handler starts a thread to close the file
 
-**State:** open
+**State:** not fixed, and now one of the manual's limits: the program asked for the save. What follows was written under the rule that [closing saves](../closing-saves.md) has replaced.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # CL51: a failed `COPY` of DuckDB's replaced whole files with parts
 
-**State:** narrowed. What is left is the known issue CL51a.
+**State:** its fix was a guess, and has been removed on purpose: [closing saves](../closing-saves.md).
 
 ## How it showed
 

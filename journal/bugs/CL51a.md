@@ -1,6 +1,6 @@
 # CL51a: a failed `COPY` with `PER_THREAD_OUTPUT` saves the file of a thread that had finished
 
-**State:** open
+**State:** not fixed, and now one of the manual's limits: the tool asked for the save. What follows was written under the rule that [closing saves](../closing-saves.md) has replaced.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # CL55: a failed program saves part of a binary file that an `ExitStack` closes
 
-**State:** open
+**State:** not fixed, and now one of the manual's limits: the program asked for the save. What follows was written under the rule that [closing saves](../closing-saves.md) has replaced.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # CL56: after an uncaught exception, an exit handler saved part of a file
 
-**State:** narrowed. What is left is the known issue CL56a.
+**State:** its fix was a guess, and has been removed on purpose: [closing saves](../closing-saves.md).
 
 ## How it showed
 

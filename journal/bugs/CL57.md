@@ -1,6 +1,6 @@
 # CL57: a failed task saves a part, if its handler shields or gathers the clean-up
 
-**State:** open
+**State:** not fixed, and now one of the manual's limits: the program asked for the save. What follows was written under the rule that [closing saves](../closing-saves.md) has replaced.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # FC4: a failed program still saved part of its file, under pyarrow or fsspec's caches
 
-**State:** fixed
+**State:** its fix was a guess, and has been removed on purpose: [closing saves](../closing-saves.md).
 
 ## How it showed
 

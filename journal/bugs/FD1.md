@@ -1,6 +1,6 @@
 # FD1: a failed program saved a part, if a destructor in C closed its file
 
-**State:** fixed
+**State:** its fix was a guess, and has been removed on purpose: [closing saves](../closing-saves.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # FD1a: clearing a list saved part of an Arrow stream
 
-**State:** fixed
+**State:** its fix was a guess, and has been removed on purpose: [closing saves](../closing-saves.md).
 
 ## How it showed
 

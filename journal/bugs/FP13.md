@@ -1,6 +1,6 @@
 # FP13: a failed transaction drops what another thread saved with `open`
 
-**State:** open. The file is no longer dropped in silence.
+**State:** ended by the rule that [closing saves](../closing-saves.md). What follows was written before that.
 
 ## How it showed
 

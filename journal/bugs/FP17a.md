@@ -1,6 +1,6 @@
 # FP17a: dropping a plain text wrapper over zstandard or Arrow saved a part
 
-**State:** fixed, with [FP24](FP24.md)
+**State:** its fix was a guess, and has been removed on purpose: [closing saves](../closing-saves.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # FP20: `x/` still deletes or replaces the file `x`
 
-**State:** open
+**State:** not fixed, and now one of the manual's limits: fsspec and zarr strip the slash. What follows was written under the rule that [closing saves](../closing-saves.md) has replaced.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # FP23: a handler's job saved a part, if it flushed the file before it closed it
 
-**State:** fixed
+**State:** its fix was a guess, and has been removed on purpose: [closing saves](../closing-saves.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # FP24: the collector of cycles saved a part, through a text wrapper over Arrow
 
-**State:** fixed
+**State:** its fix was a guess, and has been removed on purpose: [closing saves](../closing-saves.md).
 
 ## How it showed
 

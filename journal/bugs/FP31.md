@@ -1,6 +1,6 @@
 # FP31: a transaction in an `ExitStack`, and an exit handler's `with`, save after a failure
 
-**State:** open. No fix was built.
+**State:** not fixed, and now one of the manual's limits: the program asked for the save. What follows was written under the rule that [closing saves](../closing-saves.md) has replaced.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # FP32: a transaction that is retried and saves everything exits with 1, if its pool appends
 
-**State:** open. No fix was built.
+**State:** ended by the rule that [closing saves](../closing-saves.md). What follows was written before that.
 
 ## How it showed
 

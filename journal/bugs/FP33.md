@@ -1,6 +1,6 @@
 # FP33: under gevent, `import keel` prints two tracebacks at every exit
 
-**State:** open. No fix was built.
+**State:** ended by the rule that [closing saves](../closing-saves.md). What follows was written before that.
 
 ## How it showed
 

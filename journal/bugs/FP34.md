@@ -1,6 +1,6 @@
 # FP34: under click 8.1, a text file is not saved, and the program exits with 0
 
-**State:** open. No fix was built.
+**State:** ended by the rule that [closing saves](../closing-saves.md). What follows was written before that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # FT11: a failed task saved a part, if a thread closed what `fsspec.open` returned
 
-**State:** fixed
+**State:** its fix was a guess, and has been removed on purpose: [closing saves](../closing-saves.md).
 
 ## How it showed
 

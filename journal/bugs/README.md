@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been worked on: how it showed, its cause, the fix with its cost, and its tests. No bug's id has the same capital letters as a rule's. An id with a small letter at its end, such as B7a,
-was found while checking the fix of the bug before that letter, or is what that fix left. *Narrowed* means that a fix has landed and part of the bug remains.
+was found while checking the fix of the bug before that letter, or is what that fix left. `cargo xtask bug-index` writes the lists below.
 [The known issues](../../docs/reference/known-issues.md) list all that is open, including bugs that nobody has worked on yet. [admitted.md](admitted.md) has the weaknesses that came with no reproduction.
 
 Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name some without the K, such as H2 for KH2. Later ids begin with two letters, which say where a model looked when it found the bug:
@@ -19,156 +19,85 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 
 ## Open
 
-- [KC2b](KC2b.md): a server that keeps up stores its state whatever the free space
-- [KC2c](KC2c.md): a member that is behind and has almost no space frees none, whatever is deleted
-- [KD7a](KD7a.md): content that travels with a read or an update can still be repeated on a slow link
-- [G4b](G4b.md): an overload of minutes takes about a minute to clear
-- [K76](K76.md): a test of S3 times out on a starved machine
-- [G5a](G5a.md): a crowd's burst on one ring, behind a narrow link, gets honest leaders replaced
-- [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
-- [KH20d](KH20d.md): an owner with many keys can put off their removal from a split project's later rings
-- [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
-- [K29](K29.md): relayed uploads, cold reads and pulls are not shared out among users
-- [K43](K43.md): honest leaders are replaced behind a narrow link
-- [K60](K60.md): a recovery that must drop a save uses its number again
-- [K60q](K60q.md): two signatures of one update get a leader blamed at a recovery
-- [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
-- [K74](K74.md): on very slow processors, an idle cluster answers nothing
-- [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced
-- [KM7d](KM7d.md): one writer can keep a project at its bound on unsaved uploads
-- [KE10a](KE10a.md): a listing could show half of a move whose old version is not kept, or to an S3 tool
 - [CL2a](CL2a.md): until whoever saw a lost change speaks, others act as if it never was
 - [CL10](CL10.md): enabling S3's versioning hides a project's history
-- [CL11](CL11.md): a failed transaction saves what `pipe` wrote
-- [FC12](FC12.md): an upload makes another program's `open` fail
-- [FE2a](FE2a.md): after a rename elsewhere in the mount, a new folder's rename needs twice its size in quota
-- [FG4](FG4.md): S3 tools do not remove a folder that was saved under umask 027
-- [FM9](FM9.md): one file that the quota refuses stops renames in the whole mount
-- [FM23](FM23.md): sites that take turns through a pipe get a conflict's copy at each turn
-- [GW10a](GW10a.md): a key that looks like a `NextMarker` is taken for one
-- [JA3](JA3.md): in a reconciliation, a stolen ring can ask for anyone's revocation
-- [JA5](JA5.md): a change of rights that only the first ring has lost stays in the others
-- [K70](K70.md): a save waits for over 16 s under power cuts on starved processors
-- [K117](K117.md): `recover` gives up during a slow copy of a ring's state
-- [KR86](KR86.md): deleted names fill a quota
-- [OP19a](OP19a.md): a quorum that a recovery gave up confirms saves when it comes back
-- [OP22b](OP22b.md): a restore undoes a revocation if every record of it is restored too
-- [OP49](OP49.md): the name of a snapshot that 00a1d654 took is used again after a restore
-- [TR5a](TR5a.md): the proof that a stranger has no right shows her some members
-- [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
-- [CL26c](CL26c.md): a failed program saves a part, if its handler starts a thread to close the file
 - [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
 - [CL46](CL46.md): while a split project's first ring is down, a mount of another ring's folder can rename nothing
-- [CL51a](CL51a.md): a failed `COPY` with `PER_THREAD_OUTPUT` saves the file of a thread that had finished
-- [CL55](CL55.md): a failed program saves part of a binary file that an `ExitStack` closes
-- [CL57](CL57.md): a failed task saves a part, if its handler shields or gathers the clean-up
 - [CL60](CL60.md): a sync from Keel conflicts with itself when it replaces hard links of one file
 - [CL63](CL63.md): `rclone --s3-version-at` gives older bytes for the time of an erased version
 - [CO38](CO38.md): small files drive a primary with a very small disk to 0 bytes
 - [CO42](CO42.md): `ok-to-stop` counts a member whose every second sync is slow
+- [FC12](FC12.md): an upload makes another program's `open` fail
 - [FC37](FC37.md): a sync does not narrow a colleague's folder, and the next upload opens it again in Keel
 - [FC39](FC39.md): `diff` hides the top folder's permissions, which `publish` then changes
-- [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
-- [FP20](FP20.md): `x/` still deletes or replaces the file `x`
-- [FP30](FP30.md): more clean-ups save a part of a failed program's file
-- [FP31](FP31.md): a transaction in an `ExitStack`, and an exit handler's `with`, save after a failure
-- [FP32](FP32.md): a transaction that is retried and saves everything exits with 1, if its pool appends
-- [FP33](FP33.md): under gevent, `import keel` prints two tracebacks at every exit
-- [FP34](FP34.md): under click 8.1, a text file is not saved, and the program exits with 0
+- [FE2a](FE2a.md): after a rename elsewhere in the mount, a new folder's rename needs twice its size in quota
+- [FG4](FG4.md): S3 tools do not remove a folder that was saved under umask 027
+- [FG10](FG10.md): `keel run` swallowed a signal that was sent by the program's path, and doubles some others
+- [FM8](FM8.md): a reader's `flock` failed in a read-only mount, and without a quorum
+- [FM9](FM9.md): one file that the quota refuses stops renames in the whole mount
+- [FM23](FM23.md): sites that take turns through a pipe get a conflict's copy at each turn
 - [FR23](FR23.md): `recover` fails for a loss of bytes that its plan announced
 - [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
-- [K112](K112.md): planted bugs survive their tests
+- [G4b](G4b.md): an overload of minutes takes about a minute to clear
+- [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
+- [GW10a](GW10a.md): a key that looks like a `NextMarker` is taken for one
+- [JA3](JA3.md): in a reconciliation, a stolen ring can ask for anyone's revocation
+- [JA5](JA5.md): a change of rights that only the first ring has lost stays in the others
+- [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
+- [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
 - [K26](K26.md): a member that copies slowly collects nothing
+- [K29](K29.md): relayed uploads, cold reads and pulls are not shared out among users
+- [K36](K36.md): balancing makes a sudden overload worse
+- [K37](K37.md): balancing does not replace a member that answers and never votes, and a lying joiner holds up a repair
+- [K39](K39.md): a ring that is taken over can harm the servers of other rings
+- [K42](K42.md): a flood of handshakes kept out a restarted server's links
+- [K44](K44.md): a follower is slow to find a ring that has moved wholly
+- [K45](K45.md): a server that is always just in time slows a copy or a transfer
+- [K70](K70.md): a save waits for over 16 s under power cuts on starved processors
+- [K73](K73.md): memory grows under a steady load, and takes a small secondary past its limit
+- [K76](K76.md): a test of S3 times out on a starved machine
+- [K112](K112.md): planted bugs survive their tests
+- [K117](K117.md): `recover` gives up during a slow copy of a ring's state
+- [KC2c](KC2c.md): a member that is behind and has almost no space frees none, whatever is deleted
+- [KD7a](KD7a.md): content that travels with a read or an update can still be repeated on a slow link
+- [KH20d](KH20d.md): an owner with many keys can put off their removal from a split project's later rings
+- [KH21](KH21.md): a retried `DeleteBucket` removed a project that had been made since
 - [KR62](KR62.md): a fresh read times out while rule R2 holds its ring for another
+- [KR63](KR63.md): a server kept its copy of a ring that it had left
+- [KR86](KR86.md): deleted names fill a quota
+- [OP19a](OP19a.md): a quorum that a recovery gave up confirms saves when it comes back
+- [OP22b](OP22b.md): a restore undoes a revocation if every record of it is restored too
 - [OP44b](OP44b.md): retired keys and one liar can have a sound catalog fenced
+- [OP49](OP49.md): the name of a snapshot that 00a1d654 took is used again after a restore
 - [OP53a](OP53a.md): a ring that kept a lost `rotate` takes no order under its repetition
 - [OP55](OP55.md): a user who saw only the first of two lost `rotate`s is shut out of the catalog
 - [OP58](OP58.md): a member that kept a lost `rotate` never votes again
 - [OP61](OP61.md): a `rotate` leaves a server that was added in an outage unable to start
+- [TR5a](TR5a.md): the proof that a stranger has no right shows her some members
+- [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
 
-## Narrowed
+## Fixed, no bug, or a limit
 
-- [K44](K44.md): a follower is slow to find a ring that has moved wholly
-- [KC2a](KC2a.md): a copy of a ring's state was written whatever the free space
-- [KE2](KE2.md): a download went through a link that a co-writer had planted
-- [KE10](KE10.md): a listing of many pages showed half of a move
-- [K73](K73.md): memory grew under a steady load, and took a small secondary past its limit
-- [G2](G2.md): a frame of 8 MiB decoded to 227 MB, and waited for its turn counted as 8 MiB
-- [G5](G5.md): after a pause of 2 s, separate clients kept the primaries' links full for good
-- [KH9](KH9.md): a revoked user went on saving in a ring that `revoke` had missed
-- [KH20a](KH20a.md): an owner can put off her removal from a split project's later rings
-- [KH21](KH21.md): a retried `DeleteBucket` removed a project that had been made since
-- [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
-- [K20](K20.md): an upload can lose chunks before it is saved
-- [K25](K25.md): a leader passed for hard-working with refused saves, and could then hold any request back for ever
-- [K30](K30.md): no quota counts names or metadata
-- [K33](K33.md): a stranger could take all connections of `keel web`
-- [K37](K37.md): balancing does not replace a member that answers and never votes, and a lying joiner holds up a repair
-- [K41](K41.md): a network that is far slower than configured changes leaders for ever
-- [K42](K42.md): a flood of handshakes kept out a restarted server's links
-- [K45](K45.md): a server that is always just in time slows a copy or a transfer
-- [K60a](K60a.md): an update that names a dropped save's number hits the save that has it now
-- [K60f](K60f.md): a recovery that drops a whole epoch uses its number again, and the user is not told
-- [K60g](K60g.md): a client that has followed a voided recovery order reports a loss that did not happen
-- [K72](K72.md): a leader that is slow on purpose can cost more than its bar
-- [K89](K89.md): the audit left out many commands and faults
-- [KM2](KM2.md): `sync` lost what a program wrote to a file that it had open
-- [KM7](KM7.md): saves that a quota refused filled the disks
-- [FG10](FG10.md): `keel run` swallowed a signal that was sent by the program's path, and doubles some others
-- [FM8](FM8.md): a reader's `flock` failed in a read-only mount, and without a quorum
-- [OP8b](OP8b.md): a server that an earlier release had added got a second id, and its ring never came back
-- [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
-- [OP38](OP38.md): a revoked user came back as an owner, with her recovery key
-- [CL26a](CL26a.md): a failed program saved a part, if another thread closed its file
-- [CL26b](CL26b.md): a failed program saved a part, if a pool closed its file through a lambda or a wrapper
-- [CL51](CL51.md): a failed `COPY` of DuckDB's replaced whole files with parts
-- [CL56](CL56.md): after an uncaught exception, an exit handler saved part of a file
-- [FP19](FP19.md): a worker's unsaved file passes with exit code 0 in Dask
-- [FP19a](FP19a.md): a file that a Dask worker never closed was dropped, and the program succeeded
-
-## Fixed
-
-- [KR97](KR97.md): a member was said to have lost content that its full disk had declined
-- [KR63](KR63.md): a server kept its copy of a ring that it had left, which was never reproduced
-- [KR100](KR100.md): a paused machine stopped background work for twice as long
-- [K36](K36.md): balancing makes a sudden overload worse
-- [KH13c](KH13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
-- [KH1a](KH1a.md): a recovery does not finish if the only survivor does not know the spares
-- [K39](K39.md): a ring that is taken over can harm the servers of other rings
-- [K35](K35.md): balancing stops after about 25 epochs of the catalog, unless its policy is set again
-- [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
-- [B13](B13.md): members with old disks took each other's word, and used a version number again
-- [B13a](B13a.md): a ring whose members start together waits a minute for a silent one
-- [KE2a](KE2a.md): another profile's link is followed once it has lost both marks
-- [KH2](KH2.md): a recovery used an old order, and dropped every save since
-- [KH19a](KH19a.md): an order whose reservation was voided can still be followed
-- [I3e](I3e.md): a profile could not follow a recovery of the catalog that had lost a handover
-- [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
-- [KH20j](KH20j.md): rounding keeps a split project from the last bytes of its limit
-- [KH20i](KH20i.md): a ring that a limit once left no room needs the project's other rings for its next save
-- [KH20g](KH20g.md): a division by figures that are out of date lets a project exceed its limit
-- [K55](K55.md): signing out of `keel web` left its token working
-- [B7a](B7a.md): a header that was certified under wrong clocks passes for recent
-- [B7](B7.md): clocks that jumped ahead together for seconds stopped every ring until that time came
-- [KA1](KA1.md): a server that was killed in its first start never started again
-- [KA2](KA2.md): a large transfer deadlocked when the check of the catalog fell due
-- [KA3](KA3.md): a recovery left a former member fenced
-- [KA4](KA4.md): a paused server ignored new clients for five times as long
-- [KA5](KA5.md): the administrators' commands exited with 1, "a fault on this machine", when a ring was unavailable
 - [B1](B1.md): over 64 MiB of prepared blocks with no certificate stopped a ring for good
 - [B2](B2.md): a recovery from a handover dropped what the next epoch had saved
 - [B3](B3.md): a ring that was lost just at a handover was never recovered, though the leaver had it all
 - [B4](B4.md): an order to move a seat could be used again
 - [B5](B5.md): one proposal stopped a ring for good, because nobody could send its block
 - [B6](B6.md): a recovery never ended if the survivor with the data had restarted
+- [B7](B7.md): clocks that jumped ahead together for seconds stopped every ring until that time came
+- [B7a](B7a.md): a header that was certified under wrong clocks passes for recent
+- [B7b](B7b.md): after a long outage, old versions stay past their limit
 - [B7c](B7c.md): a `drain` that was given under wrong clocks is not completed by running it again
 - [B8](B8.md): the keys of an epoch that ended long ago could disable a ring's present members
+- [B8a](B8a.md): the keys of an ended epoch can lead a member that is still behind that epoch's end onto a fork
 - [B9](B9.md): one lying leader blocked nine saves in ten for ever, while `status` said that the ring was saving
 - [B9a](B9a.md): a leader's overdue junk keeps a censored save from being relayed again
 - [B10](B10.md): an announced handover hid the recovered ring from the operator
 - [B11](B11.md): one primary could make every primary too large to survey
 - [B12](B12.md): a lying leader made each member hold 500 MB for every ring that it led
 - [B12a](B12a.md): a liar that led many rings could have the blocks of honest rings dropped
+- [B13](B13.md): members with old disks took each other's word, and used a version number again
+- [B13a](B13a.md): a ring whose members start together waits a minute for a silent one
 - [B13b](B13b.md): a ring waits a minute if f+1 members restart together while a liar answers no SYNC
 - [B13c](B13c.md): a job failed with its work done, while the catalog waited after a reboot
 - [B14](B14.md): after a recovery, members prepared a block on a handover that the recovery had passed over
@@ -176,193 +105,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [B16](B16.md): a leader that stamped its headers two seconds early kept every joiner out
 - [B17](B17.md): a split soon after a move let the leaver delete the upper half
 - [B18](B18.md): a recovered catalog never started if its new members had seen one more certificate than the survivors
-- [KC1](KC1.md): a nearly full member never freed space again
-- [KC1a](KC1a.md): an exhausted member filled its disk whenever it came to lead
-- [KC2](KC2.md): a state transfer filled the disk, and the server never started again
-- [KC3](KC3.md): a leaver that had restarted denied the chunks that it was keeping
-- [KC4](KC4.md): whoever had one ring's keys could crash every server that copied that ring
-- [KC5](KC5.md): a leaver kept for ever the projects that had split off
-- [KC5a](KC5a.md): a repeated purge could delete the chunks of a ring that had just split off
-- [KC6](KC6.md): one lying member filled the others' disks
-- [KC7](KC7.md): servers that started with clocks a year ahead stopped their rings for a year
-- [KC8](KC8.md): a member that lagged let the leaver delete a file too soon
-- [KC9](KC9.md): a huge file's receipts expired before they were signed
-- [KC9a](KC9a.md): a member renewed a receipt for content that it knew to be damaged
-- [KC10](KC10.md): an empty file in the index stopped every start
-- [KD1](KD1.md): the Python verifier refused a split that a recovery had completed
-- [KD2](KD2.md): the list of projects went backward
-- [KD3](KD3.md): an old record of a reused name hid a saved file
-- [KD4](KD4.md): one secondary could keep a client checking signatures
-- [KD5](KD5.md): stallers stretched a reader's waits until no read reached an honest server
-- [KD6](KD6.md): an interrupted `sync` had recorded saves that the floors lacked
-- [KD7](KD7.md): behind a slow link, the client's own retries made copies fail
-- [KE1](KE1.md): a forged `founding.keel` showed the true cluster's id, and the client believed the forger's servers
-- [KE3](KE3.md): `sync` replaced a local file that existed nowhere else
-- [KE4](KE4.md): an `unshare` that was cut short left the owner's recovery key in the later rings
-- [KE5](KE5.md): a save went in the clear to a project that had been made anew as private
-- [KE6](KE6.md): `project recover` moved a profile onto a removed owner's keyring
-- [KE7](KE7.md): `verify --local` vouched for a private file whose bytes no server held
-- [KE8](KE8.md): `sync --delete` deleted a file's old name although the new one could not be copied
-- [KE9](KE9.md): a download wrote into another local user's draft
-- [KE11](KE11.md): `restore` succeeded at the wrong time, or at nothing
-- [KE12](KE12.md): five small faults of the commands
-- [KE13](KE13.md): `cp` changed permissions that it promises to keep
-- [KE14](KE14.md): `sync` and `cp -r` flooded their own link, and blamed a healthy cluster
-- [KE15](KE15.md): a gateway refused a project for ever once it was made anew as private
-- [KE16](KE16.md): `sync` missed writes through `mmap`, and then destroyed them
-- [KE17](KE17.md): a stranger took a removed project's name, and former members' syncs obeyed
-- [KE18](KE18.md): a command called servers unreachable that had refused it, and did not say why
-- [KE19](KE19.md): a former member's large save was refused in either of two wordings
-- [KF1](KF1.md): S3 operations that the gateway did not know ran as a put or a delete
-- [KF1a](KF1a.md): after a refusal, the gateway ended the connection without saying so
-- [KF1b](KF1b.md): a tool that was still sending a refused body could miss the refusal
-- [KF1c](KF1c.md): XML that did not match its SHA-256 was answered as the gateway's own failure
-- [KF1d](KF1d.md): XML that is sent `aws-chunked` is refused
-- [KF1e](KF1e.md): XML that is too long is answered as the gateway's own failure
-- [KF1f](KF1f.md): a paused process hung every command and gateway of its profile
-- [KF1g](KF1g.md): `--timeout` did not apply to the lookup of a name
-- [KF2](KF2.md): the web site made a group an owner
-- [KF3](KF3.md): the balancer's memory outgrew a value of the Merkle map, and crashed the catalog's members
-- [KF4](KF4.md): a project with a name that S3 does not allow could not be copied from
-- [KF5](KF5.md): names changed on their way through XML
-- [KF6](KF6.md): erased versions still counted towards `--keep-versions`
-- [KF7](KF7.md): one request could take a gateway's memory
-- [KF8](KF8.md): a bulk delete said that a live bucket was gone
-- [KF9](KF9.md): a retry with a damaged body was told that its call had failed, and another attempt applied
-- [KF9a](KF9a.md): a call that was told that there is no bucket applied in a later one
-- [KF9b](KF9b.md): a creation whose gateway stopped can apply twice
-- [KF9c](KF9c.md): the retry of a `CreateBucket` was told that it had failed, though its call applied
-- [KF9d](KF9d.md): a creation that a removal overtook was refused as not valid
-- [KF10](KF10.md): a change of metadata brought old bytes back over a confirmed save
-- [KF10a](KF10a.md): a change of a large object's metadata brought old bytes back over a confirmed save
-- [G1](G1.md): a stranger who sent 20 kB a second stopped the replacement of dead servers
-- [G1a](G1a.md): beside a stranger's flood, an enrolled user can wait among the strangers
-- [G3](G3.md): once a primary's epoch chains passed 8 MiB, `status`, `recover` and `replace` stopped working for good
-- [G4f](G4f.md): after an overload, a lying leader can delay each client's next save by seconds
-- [G4g](G4g.md): a save that an overloaded member kept waits up to 8 s more if its answer is lost
-- [G4c](G4c.md): a ring that is slow and idle turns saves away
-- [K27](K27.md): one writer's flood filled a member's pool, and got honest leaders replaced
-- [G4](G4.md): a burst of 5 s left primaries that were short of cores collapsed for good
-- [G4a](G4a.md): after a moment's overload, a client's own window failed its saves
-- [G4d](G4d.md): `replace` told the operator to recover rings that were only slow to change their leader
-- [G4e](G4e.md): after a moment's overload, a missed answer held up a client's saves for many seconds
-- [G6](G6.md): a reader of four projects stopped everybody's saves of over 8 KiB
-- [G7](G7.md): one user took every place for clients
-- [G7a](G7a.md): a revoked user's connections kept her share of a server
-- [KH1](KH1.md): a cluster of four or five sites could not be recovered
-- [KH3](KH3.md): a member that an unfinished recovery had fenced never voted again
-- [KH3a](KH3a.md): a liar that says it is fenced gets working rings into a recovery's plan
-- [KH3b](KH3b.md): `admin recover` takes a server that is still starting for silent
-- [KH4](KH4.md): a recovery neither fenced nor heard running members that were named as lost
-- [KH4a](KH4a.md): a recovery passed over a ring that saved only with a named liar's votes
-- [KH5](KH5.md): `remove` took out a server that had seats
-- [KH5a](KH5a.md): `remove` of a site failed when it was run again
-- [KH5b](KH5b.md): `remove` failed if the order of a killed run applied meanwhile
-- [KH6](KH6.md): of two commands at once, the later undid the earlier
-- [KH7](KH7.md): wrong addresses stopped a healthy cluster for good
-- [KH8](KH8.md): a removed server's key was listed again
-- [KH9b](KH9b.md): a ring that `rotate` had missed obeyed the retired administrators for good
-- [KH10](KH10.md): a stranger could replay orders to move seats
-- [KH11](KH11.md): a server started on another server's data, and was never admitted
-- [KH12](KH12.md): `status` and `/health` said that all was well of a member that prepared nothing
-- [KH13](KH13.md): `admin sign` hid an order's voting keys
-- [KH13a](KH13a.md): `admin sign` accepts a recovery from an earlier header than the survivors hold
-- [KH13b](KH13b.md): `admin sign` accepts a recovery that passes over the epoch which a handover began
-- [KH13d](KH13d.md): `admin sign` accepts a recovery that f+1 to 2f members confirm, with nobody named as lost
-- [KH13e](KH13e.md): the keys of an abandoned `rotate` get a working ring into a recovery's plan
-- [KH13f](KH13f.md): `recover` said that it was done, and had passed over a stopped ring
-- [KH13g](KH13g.md): a move that was ordered before a recovery seated a named liar, and stopped a ring
-- [KH13h](KH13h.md): `recover` failed with its work done, if many rings had a silent member
-- [KH14](KH14.md): after `rotate`, a server that was copying a ring was never admitted
-- [KH14a](KH14a.md): a joiner went on asking for its seat with an order of retired administrators
-- [KH14b](KH14b.md): a joiner was seated on a request from before it deleted its copy
-- [KH14c](KH14c.md): a stalled handover, or a fall of the ring's time, outlasted a joiner's wait
-- [KH15](KH15.md): a server started on the data of another cluster, and destroyed it
-- [KH16](KH16.md): ten seconds of clocks 40 days ahead stopped every ring, and erased the history
-- [KH17](KH17.md): the alert for a stopped ring could not fire after a power cut, and `recover --ring` and `add` reported false successes
-- [KH18](KH18.md): the catalog never grew, and was recovered from below what its followers had
-- [KH19](KH19.md): a second administrator's recovery stranded its new members
-- [KH19b](KH19b.md): `recover` threw away the signatures that its last order was given while it was not running
-- [KH19c](KH19c.md): a move could take its joiner to an abandoned successor
-- [KH20](KH20.md): a killed `unshare` or `project set` left a split project's later rings behind
-- [KH20b](KH20b.md): a `share` that ended as unknown applied after a later `unshare`
-- [KH20c](KH20c.md): a ring that split while a quota was being divided had no room at all
-- [KH20e](KH20e.md): a split during the division of a quota lets a project exceed it
-- [KH20f](KH20f.md): one of an owner's commands never got a turn, and failed
-- [KH20h](KH20h.md): a split project that is over its limit can fill again what one ring frees
-- [I1](I1.md): a user who was removed and revoked came back with a spare invitation
-- [I2](I2.md): whoever invited a user could give her a key that he held too
-- [I3](I3.md): a retired administrator came back with an order that he had kept
-- [I3c](I3c.md): a proof from while the clocks were ahead refuses later administrators
-- [K60d](K60d.md): a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
-- [K60e](K60e.md): a recovery that drops a project's freeze leaves its removal unfinished for good
-- [KH9a](KH9a.md): a removal from a group that the catalog lost holds only in the rings that had applied it
-- [I3a](I3a.md): a split project's rings disagreed for good about an owner or a cap
-- [I3b](I3b.md): a server that had followed unpublished administrators could never start again
-- [I3d](I3d.md): `set-owner` failed because an earlier, killed run had just applied
-- [I4](I4.md): a ring that was founded after `admin rotate` obeyed the retired keys
-- [J1](J1.md): a save was refused with "the project is being removed" after an abandoned removal
-- [K4](K4.md): a server forgot its votes in a ring that its `founding.keel` did not list
-- [K11](K11.md): a leader that ordered only junk, or only the test request, passed for saving
-- [K13](K13.md): old versions expired for good if most of a ring's clocks jumped ahead
-- [K18](K18.md): `keel status` could take a handover for a lost quorum
-- [K20a](K20a.md): an upload failed if its ring's members lost their disks in turn
-- [K21](K21.md): no owner could put back more than eight lost entries of a keyring
-- [K28](K28.md): one reader made a server refuse everyone's fresh reads of a ring
-- [K31](K31.md): a primary's memory had no bound while its checkpoints were late
-- [K31a](K31a.md): a member whose checkpoint was late dropped blocks that it had voted for
-- [K33a](K33a.md): strangers can cut off the start of an S3 upload of unknown length
-- [K33b](K33b.md): one transfer took a gateway well over 60 MiB
-- [K40](K40.md): strained members that kept stalling never replaced a dead leader
-- [K45a](K45a.md): one liar could end a copy over a slow link
-- [K51](K51.md): in a private project, more than f liars could show one file under another's name
-- [K52](K52.md): `unshare NAME` in a private project believed the catalog
-- [K53](K53.md): a flaw of the gateway's S3 library let a signed request apply again
-- [K53a](K53a.md): a no-break space let a signed request apply again
-- [K57](K57.md): damage to huge files was found late
-- [K57a](K57a.md): a test of the store failed now and then, as the compactor raced it
-- [K60c](K60c.md): a request that had applied was reported as failed when it was sent again after a recovery
-- [K60p](K60p.md): a listing by a project's id left out a ring that denied the user
-- [K60h](K60h.md): a gateway looked no name up after a recovery had dropped what it had seen of the catalog
-- [K60r](K60r.md): a project that was gone was listed as empty
-- [K32](K32.md): lying servers took a small secondary past its limit on memory
-- [K73a](K73a.md): an index kept its first size when `memory_bytes` was lowered
-- [K73b](K73b.md): an index could stop flushing for good, and grow in memory
-- [K78](K78.md): the audit excused more unanswered updates than it had to, and had dropped a command that failed
-- [K78a](K78a.md): in the full storm, a large save got no answer while its ring split
-- [KL1](KL1.md): a member signed for a chunk that had rotted on its disk
-- [KL2](KL2.md): after a failed sync, a restarted server signed for bytes that never reached its disk
-- [KL2a](KL2a.md): a read error in the vote log passed for a torn write
-- [KL3](KL3.md): `drain`, run again, and `remove` let a server go that had a needed copy
-- [KM1](KM1.md): `sync` took a restored backup for an edit
-- [KM2a](KM2a.md): `sync` misses a writer that it cannot see
-- [KM3](KM3.md): a killed `project rm` left the old versions readable
-- [KM4](KM4.md): a writer's malformed private file got honest servers accused
-- [KM5](KM5.md): after splits, saves were refused as over a quota that was mostly free
-- [KM5a](KM5a.md): a division between two quick splits loses room
-- [KM5b](KM5b.md): saves that race for the last of a split project's quota end with exit code 5
-- [KM6](KM6.md): members read `Suspended`, which nobody had set
-- [KM7a](KM7a.md): an upload that paused lost its chunks, in a project within its bound
-- [KM7b](KM7b.md): the bound on uploads could end what stood for a receipt's lease
-- [KM7c](KM7c.md): a lying leaver kept out all of a project's large saves
-- [KM8](KM8.md): a bulk delete that did not match its checksum was carried out
-- [KQ1](KQ1.md): a power cut just after a recovery's order undid it
-- [KQ2](KQ2.md): after a second recovery, a primary accused an honest secondary
-- [KQ3](KQ3.md): a replayed fence with a lower header held up a recovery
-- [KQ4](KQ4.md): a client can miss that a recovery dropped its save
-- [KQ5](KQ5.md): one passing read error dropped a good chunk
-- [KQ6](KQ6.md): a kill before a hole was punched leaked its space
-- [KQ7](KQ7.md): `--site` refused a site that was added later
-- [KQ8](KQ8.md): an S3 key that was too long got 503 after 10 s
-- [KQ9](KQ9.md): whoever saw a `set-owner` order whose run failed can use it for a day
-- [KQ10](KQ10.md): a private project could be shared with a group, by its key in hex
-- [KQ11](KQ11.md): a primary that nobody could reach was not replaced, if it still sent heartbeats
-- [KQ12](KQ12.md): idle connections blocked `/health`
-- [KQ13](KQ13.md): in an outage beside one liar, a read said that every answer had failed verification
-- [KQ13a](KQ13a.md): beside one liar, a read that no other server answers exits with 7
-- [KQ14](KQ14.md): a change of a group that meets a change of administrators ends as a conflict
-- [KQ15](KQ15.md): a follower that knew of a later epoch than its parent's push accused that parent
 - [CI1](CI1.md): the model of S3 sometimes found answers that no order explains
+- [CI2](CI2.md): ten tests failed on a machine whose disk was over 85% full
+- [CI3](CI3.md): a save that fitted failed while an owner set a split project's quota again and again
 - [CL1](CL1.md): after a `reset`, `keel watch` printed a cursor that was past the files that followed it
 - [CL2](CL2.md): after a recovery, a snapshot's address gave other files
 - [CL3](CL3.md): a read at a time whose saves a recovery had dropped gave other files
@@ -373,6 +118,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL7](CL7.md): `fs.rm` of a pattern ignored `maxdepth`
 - [CL8](CL8.md): with a leading slash, `fs.mv` saved under wrong names
 - [CL9](CL9.md): a mapper and a cache took an outage for a missing file
+- [CL11](CL11.md): a failed transaction saves what `pipe` wrote
 - [CL12](CL12.md): a change of key that the first ring lost made another ring's files undecryptable
 - [CL12a](CL12a.md): after a recovery had dropped an `unshare`, members saved under the old key
 - [CL13](CL13.md): in a job, mode `x` raised `Conflict` for a deleted file
@@ -385,10 +131,15 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL20](CL20.md): writing `run[1-3].zarr` deleted `run1.zarr`
 - [CL21](CL21.md): a file that was still open at exit was lost, with exit code 0
 - [CL22](CL22.md): a worker's unclosed file was dropped, and the program exited with 0
+- [CL22a](CL22a.md): a worker's unsaved file passed unseen if only the workers used Keel
+- [CL22b](CL22b.md): a file that was open when a pool ended passed unseen, if only the workers used Keel
 - [CL23](CL23.md): `fs.put` of a folder uploaded the user's key
 - [CL24](CL24.md): `fs.put` of a name with brackets saved another file, or none
 - [CL25](CL25.md): each append put a byte order mark into the middle of a CSV
 - [CL26](CL26.md): a failed `open_files` through a cache saved a part
+- [CL26a](CL26a.md): a failed program saved a part, if another thread closed its file
+- [CL26b](CL26b.md): a failed program saved a part, if a pool closed its file through a lambda or a wrapper
+- [CL26c](CL26c.md): a failed program saves a part, if its handler starts a thread to close the file
 - [CL27](CL27.md): `fs.put` left out a folder that it could not list
 - [CL28](CL28.md): `fs.copy` and `fs.get` of a list left files out
 - [CL29](CL29.md): under `keel run`, s3cmd sent a private file to another store
@@ -408,8 +159,26 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL44](CL44.md): MinIO's JavaScript SDK listed only 1,000 objects, or listed for ever
 - [CL45](CL45.md): a killed mount saved a work item twice, with no word
 - [CL47](CL47.md): a colleague's lock got into a citation, and `keel publish` ended it
+- [CL47a](CL47a.md): an S3 tool's sync of a whole bucket ended a mount's lock
 - [CL48](CL48.md): the copy that a mount kept of a colleague's version lacked its labels
 - [CL49](CL49.md): tools skipped a file whose bytes were lost, and deleted its last copy
+- [CL50](CL50.md): on a disk with coarse times, `cp` saved bytes that the file never had
+- [CL51](CL51.md): a failed `COPY` of DuckDB's replaced whole files with parts
+- [CL51a](CL51a.md): a failed `COPY` with `PER_THREAD_OUTPUT` saves the file of a thread that had finished
+- [CL52](CL52.md): `publish --exclude` opened an excluded file's folder to all
+- [CL53](CL53.md): `put` of a folder with a named pipe hung
+- [CL54](CL54.md): the mount of a removed snapshot went on serving an erased version
+- [CL55](CL55.md): a failed program saves part of a binary file that an `ExitStack` closes
+- [CL56](CL56.md): after an uncaught exception, an exit handler saved part of a file
+- [CL57](CL57.md): a failed task saves a part, if its handler shields or gathers the clean-up
+- [CL58](CL58.md): `sync` and `publish` gave a folder the name of an excluded file
+- [CL59](CL59.md): `cp` garbled a name that is not UTF-8, so one file replaced another
+- [CL61](CL61.md): `cp -r` within Keel took away a folder's mode 700
+- [CL62](CL62.md): `rclone purge` succeeded, and left an object live with a snapshot's old bytes
+- [CL64](CL64.md): without `-r`, `restore` and `rm` of a folder succeeded and touched no file
+- [CL65](CL65.md): `diff` hid a folder's permissions, which `publish` then changed
+- [CL66](CL66.md): in a shared folder, `sync` reported a `chmod` that had failed
+- [CL67](CL67.md): `cp --metadata` of a file onto itself undid a save that raced with it
 - [CM1](CM1.md): `verify --local` vouched for a folder that held last copies
 - [CM2](CM2.md): `rm -r` emptied a project that keeps no old versions, unasked
 - [CM3](CM3.md): `restore --delete` erased files for good, unasked
@@ -464,6 +233,13 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO31](CO31.md): `keel status` reported dropped saves, though none was dropped
 - [CO32](CO32.md): the old members of a dropped child ring freed no large file of its project
 - [CO33](CO33.md): S3 passed over a version that only a snapshot kept
+- [CO34](CO34.md): `recover` seated spares whose disks were full or hung
+- [CO35](CO35.md): with no quorum, a lagging secondary hid a snapshot
+- [CO36](CO36.md): setting small files aside used up the inodes, and stopped every primary
+- [CO37](CO37.md): setting private versions aside filled a nearly full survivor
+- [CO39](CO39.md): setting a version aside deleted the copy of the same bytes from another project
+- [CO40](CO40.md): a survivor that stopped while it set versions aside never finished
+- [CO41](CO41.md): a member that had copied a state freed nothing for an hour
 - [FC1](FC1.md): `get`, `cat` and `copy` called a live file missing
 - [FC2](FC2.md): programs that used to save exited with 0, and saved nothing
 - [FC3](FC3.md): with zstd, `discard` saved the file
@@ -491,7 +267,20 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FC25](FC25.md): a killed `restore --at` could not be completed, if the private project's key had changed
 - [FC26](FC26.md): downloads failed with a read-only profile
 - [FC27](FC27.md): a recovery that lost nothing cast doubt once the profile had read the catalog
+- [FC28](FC28.md): the next job's container still replaced the last job's results
+- [FC29](FC29.md): `sync --exclude`, and `cp -r` of two sources, gave a file and a folder one name
 - [FC30](FC30.md): `certificate export` changed the old file's permissions, and replaced a link
+- [FC31](FC31.md): a citation that counted a mount's lock cannot be exported again
+- [FC32](FC32.md): 30d0e7b7 calls a certificate with a list of chunks damaged
+- [FC33](FC33.md): a job replaced another's results from a folder that was bound within a bound one
+- [FC34](FC34.md): in a user namespace, a download could not replace a file whose ACL named an unmapped user
+- [FC35](FC35.md): `sync` gave a file the name of a folder that `--exclude` named
+- [FC36](FC36.md): relabelling a folder undid a racing change of its permissions
+- [FC38](FC38.md): a sync that only narrowed a colleague's file changed its group and dropped its ACL
+- [FC40](FC40.md): below a setgid folder, `diff` listed every subfolder of a fresh download
+- [FC41](FC41.md): in a user namespace, an ordinary default ACL still stopped a download
+- [FC42](FC42.md): `sync` exited with 0 without saving a folder's new permissions
+- [FC43](FC43.md): `rm` refused a folder that was named together with all its files
 - [FD1](FD1.md): a failed program saved a part, if a destructor in C closed its file
 - [FD1a](FD1a.md): clearing a list saved part of an Arrow stream
 - [FD2](FD2.md): a `with` block that `sys.exit(0)` ended saved nothing, and said nothing
@@ -540,6 +329,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FM24](FM24.md): `keel unmount` waited for ever for a dead container's mount
 - [FM25](FM25.md): a read-only mount's shared lock on an empty file kept no writer out
 - [FM26](FM26.md): another user's link led out of a mount that ran in a container of its own
+- [FM27](FM27.md): a shared lock's holder replaced a colleague's version with no copy
+- [FM29](FM29.md): unmounting a killed mount did not tell of a recovery's loss
+- [FM30](FM30.md): `keel pending` garbled a recovery's notice
 - [FN1](FN1.md): a lost snapshot's name is taken again after `snapshot rm`, and its address gives other bytes
 - [FN2](FN2.md): most certificates that an earlier release exported after a save no longer prove their address
 - [FN3](FN3.md): in a job, s3fs ignored the gateway that a step named
@@ -564,12 +356,32 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FP10](FP10.md): `fs.put` still uploaded a copy of the user's key
 - [FP11](FP11.md): `fs.put` of a folder to `target/` in a list failed
 - [FP12](FP12.md): zarr through a cache lost its own writes
+- [FP13](FP13.md): a failed transaction drops what another thread saved with `open`
 - [FP14](FP14.md): a transaction that succeeded lost its own writes
 - [FP15](FP15.md): a sound program's file was discarded if its writer thread polled a queue
 - [FP16](FP16.md): a failed task saved a part, if a thread closed a text file of `fsspec.open`
+- [FP17](FP17.md): clearing a list saves a part, under a text wrapper
+- [FP17a](FP17a.md): dropping a plain text wrapper over zstandard or Arrow saved a part
 - [FP18](FP18.md): a sound task was failed after it had saved
+- [FP19](FP19.md): a worker's unsaved file passes with exit code 0 in Dask
+- [FP19a](FP19a.md): a file that a Dask worker never closed was dropped, and the program succeeded
+- [FP20](FP20.md): `x/` still deletes or replaces the file `x`
 - [FP21](FP21.md): an error that means no change still followed one
+- [FP22](FP22.md): a failed transaction saved what pandas, Arrow or DuckDB wrote in it
+- [FP23](FP23.md): a handler's job saved a part, if it flushed the file before it closed it
+- [FP24](FP24.md): the collector of cycles saved a part, through a text wrapper over Arrow
+- [FP25](FP25.md): a `with` block that ended well was not saved, and the program could exit with 0
+- [FP26](FP26.md): with a file open, tasks that retried in handlers stalled the event loop
+- [FP27](FP27.md): under anyio, one task's handled error dropped another's whole file
+- [FP28](FP28.md): the package turned the collector of cycles off for good
+- [FP29](FP29.md): Dask's successful retry failed, because of its first attempt's file
+- [FP30](FP30.md): more clean-ups save a part of a failed program's file
+- [FP31](FP31.md): a transaction in an `ExitStack`, and an exit handler's `with`, save after a failure
+- [FP32](FP32.md): a transaction that is retried and saves everything exits with 1, if its pool appends
+- [FP33](FP33.md): under gevent, `import keel` prints two tracebacks at every exit
+- [FP34](FP34.md): under click 8.1, a text file is not saved, and the program exits with 0
 - [FR1](FR1.md): after a restore, `add` removed the servers that had every seat
+- [FR2](FR2.md): a recovery from backups filled the disks of all the primaries
 - [FR3](FR3.md): `recover` carried out a revocation that had been refused
 - [FR4](FR4.md): one ring that was down kept the lost revocations from all the others
 - [FR5](FR5.md): an old count vouched for the content of a later save
@@ -584,9 +396,13 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FR13](FR13.md): a dropped private project's saves opened only in the profile that made them
 - [FR14](FR14.md): at the limit of rotations, an administrator's key could never be revoked
 - [FR15](FR15.md): a removed server that was named as stolen got its seats back
+- [FR16](FR16.md): a retired key kept its power if the first recovery seated a new server
+- [FR17](FR17.md): repeating a lost `rotate` shut out everyone who knew of it
 - [FR18](FR18.md): `accept-loss` said nothing of a lost removal that it could not repeat
 - [FR19](FR19.md): a restore gave back a right that `share` had lowered
 - [FR20](FR20.md): `accept-loss` ended a right that the same profile had given back
+- [FR21](FR21.md): `login` dropped the new addresses in a server's file
+- [FR22](FR22.md): two stale members hid the true catalog, and `recover` dropped all that it had saved
 - [FS1](FS1.md): `ok-to-stop` and `/health` counted a member that `status` said had lost its content
 - [FS2](FS2.md): a full content disk stopped the server, if its other disk was just inside its reserve
 - [FS3](FS3.md): a member that lacked most of a ring's files counted as whole
@@ -597,16 +413,43 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FS8](FS8.md): beside a full member, a ring saved nothing until a returning member had all content
 - [FS9](FS9.md): after a secondary's restart, an erased version stayed in its cache
 - [FS10](FS10.md): one unreadable file of one ring's map kept a primary out of all its rings
+- [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
+- [FS13](FS13.md): `ok-to-stop` counted a member whose disk was so slow that the ring then stalled
+- [FS14](FS14.md): a small disk that small files had filled stayed full after they were deleted
 - [FT1](FT1.md): `fs.put(".", folder)` saved one folder deeper
 - [FT2](FT2.md): a file that was committed in a transaction made it discard the others
 - [FT3](FT3.md): a sound worker failed its parent
 - [FT4](FT4.md): `put` and `copy` of lists saved a file under a folder's name
+- [FT5](FT5.md): two sites that took turns got conflicts' copies
 - [FT6](FT6.md): after a rename in a mount, `keel restore -r` brought back a lease
 - [FT7](FT7.md): after a folder's rename, an unread version was replaced with no copy
+- [FT8](FT8.md): a read at a time through S3 gave a snapshot's older bytes
+- [FT9](FT9.md): shared locks on an empty file kept each other out
+- [FT10](FT10.md): a cache hid its own process's save
+- [FT11](FT11.md): a failed task saved a part, if a thread closed what `fsspec.open` returned
+- [FT12](FT12.md): an editor that made a file and then started `grep` replaced a colleague's version
+- [FT13](FT13.md): an export dropped the ACL of the file that it replaced
 - [FU1](FU1.md): `recover` left out a second administrator's lost order for a group
 - [FU2](FU2.md): after a restore, a renamed folder crowded out an edited file's only bytes
 - [FU4](FU4.md): content flooded a slow link, so a member that its ring needed never voted
+- [G1](G1.md): a stranger who sent 20 kB a second stopped the replacement of dead servers
+- [G1a](G1a.md): beside a stranger's flood, an enrolled user can wait among the strangers
+- [G2](G2.md): a frame of 8 MiB decoded to 227 MB, and waited for its turn counted as 8 MiB
 - [G2a](G2a.md): each lying primary could hold two messages of 24 MiB
+- [G3](G3.md): once a primary's epoch chains passed 8 MiB, `status`, `recover` and `replace` stopped working for good
+- [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
+- [G4](G4.md): a burst of 5 s left primaries that were short of cores collapsed for good
+- [G4a](G4a.md): after a moment's overload, a client's own window failed its saves
+- [G4c](G4c.md): a ring that is slow and idle turns saves away
+- [G4d](G4d.md): `replace` told the operator to recover rings that were only slow to change their leader
+- [G4e](G4e.md): after a moment's overload, a missed answer held up a client's saves for many seconds
+- [G4f](G4f.md): after an overload, a lying leader can delay each client's next save by seconds
+- [G4g](G4g.md): a save that an overloaded member kept waits up to 8 s more if its answer is lost
+- [G5](G5.md): after a pause of 2 s, separate clients kept the primaries' links full for good
+- [G5a](G5a.md): a crowd's burst on one ring, behind a narrow link, gets honest leaders replaced
+- [G6](G6.md): a reader of four projects stopped everybody's saves of over 8 KiB
+- [G7](G7.md): one user took every place for clients
+- [G7a](G7a.md): a revoked user's connections kept her share of a server
 - [GW1](GW1.md): an S3 copy put a private project's file in a plain project
 - [GW2](GW2.md): a large file could not be copied back from a snapshot through S3
 - [GW3](GW3.md): `rclone copy --s3-version-at` delivered bytes that were saved after that time
@@ -618,12 +461,79 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [GW8](GW8.md): a folder's page on the web site showed half of a publication
 - [GW9](GW9.md): the site's Restore gave a file a folder's name
 - [GW10](GW10.md): a key that equalled a `NextMarker` was listed twice in a snapshot
+- [I1](I1.md): a user who was removed and revoked came back with a spare invitation
+- [I2](I2.md): whoever invited a user could give her a key that he held too
+- [I3](I3.md): a retired administrator came back with an order that he had kept
+- [I3a](I3a.md): a split project's rings disagreed for good about an owner or a cap
+- [I3b](I3b.md): a server that had followed unpublished administrators could never start again
+- [I3c](I3c.md): a proof from while the clocks were ahead refuses later administrators
+- [I3d](I3d.md): `set-owner` failed because an earlier, killed run had just applied
+- [I3e](I3e.md): a profile could not follow a recovery of the catalog that had lost a handover
+- [I4](I4.md): a ring that was founded after `admin rotate` obeyed the retired keys
+- [J1](J1.md): a save was refused with "the project is being removed" after an abandoned removal
 - [JA1](JA1.md): a primary whose disk hung stopped answering reads too
 - [JA2](JA2.md): `ok-to-stop` counted a member that had just been cut off
+- [JA6](JA6.md): a program that has a file open loses what it writes after a sync has replaced that file
+- [JA7](JA7.md): a first sync overwrites newer permissions
 - [JA8](JA8.md): a watch deleted a moved file that it could not save
 - [JA9](JA9.md): with no quorum, `--newest` gave an old state's denial without its age
 - [JA10](JA10.md): after a recovery, `--newest` told a user of lost saves that she was never shown
+- [K4](K4.md): a server forgot its votes in a ring that its `founding.keel` did not list
+- [K11](K11.md): a leader that ordered only junk, or only the test request, passed for saving
+- [K13](K13.md): old versions expired for good if most of a ring's clocks jumped ahead
+- [K18](K18.md): `keel status` could take a handover for a lost quorum
+- [K20](K20.md): an upload can lose chunks before it is saved
+- [K20a](K20a.md): an upload failed if its ring's members lost their disks in turn
+- [K21](K21.md): no owner could put back more than eight lost entries of a keyring
+- [K25](K25.md): a leader passed for hard-working with refused saves, and could then hold any request back for ever
+- [K27](K27.md): one writer's flood filled a member's pool, and got honest leaders replaced
+- [K28](K28.md): one reader made a server refuse everyone's fresh reads of a ring
+- [K30](K30.md): no quota counts names or metadata
+- [K31](K31.md): a primary's memory had no bound while its checkpoints were late
+- [K31a](K31a.md): a member whose checkpoint was late dropped blocks that it had voted for
+- [K32](K32.md): lying servers take a small secondary past its limit on memory
+- [K33](K33.md): a stranger could take all connections of `keel web`
+- [K33a](K33a.md): strangers can cut off the start of an S3 upload of unknown length
+- [K33b](K33b.md): one transfer took a gateway well over 60 MiB
+- [K35](K35.md): balancing stops after about 25 epochs of the catalog, unless its policy is set again
+- [K40](K40.md): strained members that kept stalling never replaced a dead leader
+- [K41](K41.md): a network that is far slower than configured changes leaders for ever
+- [K43](K43.md): honest leaders are replaced behind a narrow link
+- [K45a](K45a.md): one liar could end a copy over a slow link
+- [K49](K49.md): any listed server can fetch every project that is not private
+- [K51](K51.md): in a private project, more than f liars could show one file under another's name
+- [K52](K52.md): `unshare NAME` in a private project believed the catalog
+- [K53](K53.md): a flaw of the gateway's S3 library let a signed request apply again
+- [K53a](K53a.md): a no-break space let a signed request apply again
+- [K54](K54.md): outside the catalog a member keeps its voting key, and the catalog does not hear of a new one
+- [K55](K55.md): signing out of `keel web` left its token working
+- [K57](K57.md): damage to huge files was found late
+- [K57a](K57a.md): a test of the store failed now and then, as the compactor raced it
+- [K59](K59.md): a member with an old disk votes in one ring before another shows its loss
+- [K60](K60.md): a recovery that must drop a save uses its number again
+- [K60a](K60a.md): an update that names a dropped save's number hits the save that has it now
+- [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
+- [K60c](K60c.md): a request that had applied was reported as failed when it was sent again after a recovery
+- [K60d](K60d.md): a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
+- [K60e](K60e.md): a recovery that drops a project's freeze leaves its removal unfinished for good
+- [K60f](K60f.md): a recovery that drops a whole epoch uses its number again, and the user is not told
+- [K60g](K60g.md): a client that has followed a voided recovery order reports a loss that did not happen
+- [K60h](K60h.md): a gateway looked no name up after a recovery had dropped what it had seen of the catalog
+- [K60p](K60p.md): a listing by a project's id left out a ring that denied the user
+- [K60q](K60q.md): two signatures of one update get a leader blamed at a recovery
+- [K60r](K60r.md): a project that was gone was listed as empty
+- [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
+- [K68](K68.md): two large runs ended with saved versions not read back
+- [K72](K72.md): a leader that is slow on purpose can cost more than its bar
+- [K73a](K73a.md): an index kept its first size when `memory_bytes` was lowered
+- [K73b](K73b.md): an index could stop flushing for good, and grow in memory
+- [K74](K74.md): on very slow processors, an idle cluster answers nothing
+- [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced
+- [K78](K78.md): the audit excused more unanswered updates than it had to, and had dropped a command that failed
+- [K78a](K78a.md): in the full storm, a large save got no answer while its ring split
+- [K89](K89.md): the audit left out many commands and faults
 - [K111](K111.md): a ring waited for the operator, and `keel status` did not say so
+- [K113](K113.md): some space of expired large files never came back
 - [K114](K114.md): `project restore` said that another project had the name, when that was the project itself
 - [K115](K115.md): `keel mount` exited with 1 in an outage
 - [K116-cache](K116-cache.md): a test of the cache's memory raced with its writer
@@ -634,8 +544,169 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K116-memory](K116-memory.md): a slow disk took a small secondary past its memory
 - [K116-mount](K116-mount.md): after SIGTERM, a mount waited for good for a file that was closed
 - [K116-starved](K116-starved.md): two tests of the commands failed on a starved machine
+- [KA1](KA1.md): a server that was killed in its first start never started again
+- [KA2](KA2.md): a large transfer deadlocked when the check of the catalog fell due
+- [KA3](KA3.md): a recovery left a former member fenced
+- [KA4](KA4.md): a paused server ignored new clients for five times as long
+- [KA5](KA5.md): the administrators' commands exited with 1, "a fault on this machine", when a ring was unavailable
+- [KC1](KC1.md): a nearly full member never freed space again
+- [KC1a](KC1a.md): an exhausted member filled its disk whenever it came to lead
+- [KC2](KC2.md): a state transfer filled the disk, and the server never started again
+- [KC2a](KC2a.md): a copy of a ring's state was written whatever the free space
+- [KC2b](KC2b.md): a server that keeps up stores its state whatever the free space
+- [KC3](KC3.md): a leaver that had restarted denied the chunks that it was keeping
+- [KC4](KC4.md): whoever had one ring's keys could crash every server that copied that ring
+- [KC5](KC5.md): a leaver kept for ever the projects that had split off
+- [KC5a](KC5a.md): a repeated purge could delete the chunks of a ring that had just split off
+- [KC6](KC6.md): one lying member filled the others' disks
+- [KC7](KC7.md): servers that started with clocks a year ahead stopped their rings for a year
+- [KC8](KC8.md): a member that lagged let the leaver delete a file too soon
+- [KC9](KC9.md): a huge file's receipts expired before they were signed
+- [KC9a](KC9a.md): a member renewed a receipt for content that it knew to be damaged
+- [KC10](KC10.md): an empty file in the index stopped every start
+- [KD1](KD1.md): the Python verifier refused a split that a recovery had completed
+- [KD2](KD2.md): the list of projects went backward
+- [KD3](KD3.md): an old record of a reused name hid a saved file
+- [KD4](KD4.md): one secondary could keep a client checking signatures
+- [KD5](KD5.md): stallers stretched a reader's waits until no read reached an honest server
+- [KD6](KD6.md): an interrupted `sync` had recorded saves that the floors lacked
+- [KD7](KD7.md): behind a slow link, the client's own retries made copies fail
+- [KE1](KE1.md): a forged `founding.keel` showed the true cluster's id, and the client believed the forger's servers
+- [KE2](KE2.md): a download went through a link that a co-writer had planted
+- [KE2a](KE2a.md): another profile's link is followed once it has lost both marks
+- [KE3](KE3.md): `sync` replaced a local file that existed nowhere else
+- [KE4](KE4.md): an `unshare` that was cut short left the owner's recovery key in the later rings
+- [KE5](KE5.md): a save went in the clear to a project that had been made anew as private
+- [KE6](KE6.md): `project recover` moved a profile onto a removed owner's keyring
+- [KE7](KE7.md): `verify --local` vouched for a private file whose bytes no server held
+- [KE8](KE8.md): `sync --delete` deleted a file's old name although the new one could not be copied
+- [KE9](KE9.md): a download wrote into another local user's draft
+- [KE10](KE10.md): a listing of many pages showed half of a move
+- [KE10a](KE10a.md): a listing can show half of a move whose old version is not kept
+- [KE11](KE11.md): `restore` succeeded at the wrong time, or at nothing
+- [KE12](KE12.md): five small faults of the commands
+- [KE13](KE13.md): `cp` changed permissions that it promises to keep
+- [KE14](KE14.md): `sync` and `cp -r` flooded their own link, and blamed a healthy cluster
+- [KE15](KE15.md): a gateway refused a project for ever once it was made anew as private
+- [KE16](KE16.md): `sync` missed writes through `mmap`, and then destroyed them
+- [KE17](KE17.md): a stranger took a removed project's name, and former members' syncs obeyed
+- [KE18](KE18.md): a command called servers unreachable that had refused it, and did not say why
+- [KE19](KE19.md): a former member's large save was refused in either of two wordings
+- [KF1](KF1.md): S3 operations that the gateway did not know ran as a put or a delete
+- [KF1a](KF1a.md): after a refusal, the gateway ended the connection without saying so
+- [KF1b](KF1b.md): a tool that was still sending a refused body could miss the refusal
+- [KF1c](KF1c.md): XML that did not match its SHA-256 was answered as the gateway's own failure
+- [KF1d](KF1d.md): XML that is sent `aws-chunked` is refused
+- [KF1e](KF1e.md): XML that is too long is answered as the gateway's own failure
+- [KF1f](KF1f.md): a paused process hung every command and gateway of its profile
+- [KF1g](KF1g.md): `--timeout` did not apply to the lookup of a name
+- [KF1h](KF1h.md): commands failed with a profile on a network file system
+- [KF2](KF2.md): the web site made a group an owner
+- [KF3](KF3.md): the balancer's memory outgrew a value of the Merkle map, and crashed the catalog's members
+- [KF4](KF4.md): a project with a name that S3 does not allow could not be copied from
+- [KF5](KF5.md): names changed on their way through XML
+- [KF6](KF6.md): erased versions still counted towards `--keep-versions`
+- [KF7](KF7.md): one request could take a gateway's memory
+- [KF8](KF8.md): a bulk delete said that a live bucket was gone
+- [KF9](KF9.md): a retry with a damaged body was told that its call had failed, and another attempt applied
+- [KF9a](KF9a.md): a call that was told that there is no bucket applied in a later one
+- [KF9b](KF9b.md): a creation whose gateway stopped can apply twice
+- [KF9c](KF9c.md): the retry of a `CreateBucket` was told that it had failed, though its call applied
+- [KF9d](KF9d.md): a creation that a removal overtook was refused as not valid
+- [KF10](KF10.md): a change of metadata brought old bytes back over a confirmed save
+- [KF10a](KF10a.md): a change of a large object's metadata brought old bytes back over a confirmed save
+- [KH1](KH1.md): a cluster of four or five sites could not be recovered
+- [KH1a](KH1a.md): a recovery does not finish if the only survivor does not know the spares
+- [KH2](KH2.md): a recovery used an old order, and dropped every save since
+- [KH3](KH3.md): a member that an unfinished recovery had fenced never voted again
+- [KH3a](KH3a.md): a liar that says it is fenced gets working rings into a recovery's plan
+- [KH3b](KH3b.md): `admin recover` takes a server that is still starting for silent
+- [KH4](KH4.md): a recovery neither fenced nor heard running members that were named as lost
+- [KH4a](KH4a.md): a recovery passed over a ring that saved only with a named liar's votes
+- [KH5](KH5.md): `remove` took out a server that had seats
+- [KH5a](KH5a.md): `remove` of a site failed when it was run again
+- [KH5b](KH5b.md): `remove` failed if the order of a killed run applied meanwhile
+- [KH6](KH6.md): of two commands at once, the later undid the earlier
+- [KH7](KH7.md): wrong addresses stopped a healthy cluster for good
+- [KH8](KH8.md): a removed server's key was listed again
+- [KH9](KH9.md): a revoked user went on saving in a ring that `revoke` had missed
+- [KH9a](KH9a.md): a removal from a group that the catalog lost holds only in the rings that had applied it
+- [KH9b](KH9b.md): a ring that `rotate` had missed obeyed the retired administrators for good
+- [KH10](KH10.md): a stranger could replay orders to move seats
+- [KH11](KH11.md): a server started on another server's data, and was never admitted
+- [KH12](KH12.md): `status` and `/health` said that all was well of a member that prepared nothing
+- [KH13](KH13.md): `admin sign` hid an order's voting keys
+- [KH13a](KH13a.md): `admin sign` accepts a recovery from an earlier header than the survivors hold
+- [KH13b](KH13b.md): `admin sign` accepts a recovery that passes over the epoch which a handover began
+- [KH13c](KH13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
+- [KH13d](KH13d.md): `admin sign` accepts a recovery that f+1 to 2f members confirm, with nobody named as lost
+- [KH13e](KH13e.md): the keys of an abandoned `rotate` get a working ring into a recovery's plan
+- [KH13f](KH13f.md): `recover` said that it was done, and had passed over a stopped ring
+- [KH13g](KH13g.md): a move that was ordered before a recovery seated a named liar, and stopped a ring
+- [KH13h](KH13h.md): `recover` failed with its work done, if many rings had a silent member
+- [KH14](KH14.md): after `rotate`, a server that was copying a ring was never admitted
+- [KH14a](KH14a.md): a joiner went on asking for its seat with an order of retired administrators
+- [KH14b](KH14b.md): a joiner was seated on a request from before it deleted its copy
+- [KH14c](KH14c.md): a stalled handover, or a fall of the ring's time, outlasted a joiner's wait
+- [KH15](KH15.md): a server started on the data of another cluster, and destroyed it
+- [KH16](KH16.md): ten seconds of clocks 40 days ahead stopped every ring, and erased the history
+- [KH17](KH17.md): the alert for a stopped ring could not fire after a power cut, and `recover --ring` and `add` reported false successes
+- [KH18](KH18.md): the catalog never grew, and was recovered from below what its followers had
+- [KH19](KH19.md): a second administrator's recovery stranded its new members
+- [KH19a](KH19a.md): an order whose reservation was voided can still be followed
+- [KH19b](KH19b.md): `recover` threw away the signatures that its last order was given while it was not running
+- [KH19c](KH19c.md): a move could take its joiner to an abandoned successor
+- [KH20](KH20.md): a killed `unshare` or `project set` left a split project's later rings behind
+- [KH20a](KH20a.md): an owner can put off her removal from a split project's later rings
+- [KH20b](KH20b.md): a `share` that ended as unknown applied after a later `unshare`
+- [KH20c](KH20c.md): a ring that split while a quota was being divided had no room at all
+- [KH20e](KH20e.md): a split during the division of a quota lets a project exceed it
+- [KH20f](KH20f.md): one of an owner's commands never got a turn, and failed
+- [KH20g](KH20g.md): a division by figures that are out of date lets a project exceed its limit
+- [KH20h](KH20h.md): a split project that is over its limit can fill again what one ring frees
+- [KH20i](KH20i.md): a ring that a limit once left no room needs the project's other rings for its next save
+- [KH20j](KH20j.md): rounding keeps a split project from the last bytes of its limit
+- [KL1](KL1.md): a member signed for a chunk that had rotted on its disk
+- [KL2](KL2.md): after a failed sync, a restarted server signed for bytes that never reached its disk
+- [KL2a](KL2a.md): a read error in the vote log passed for a torn write
+- [KL3](KL3.md): `drain`, run again, and `remove` let a server go that had a needed copy
+- [KM1](KM1.md): `sync` took a restored backup for an edit
+- [KM2](KM2.md): `sync` lost what a program wrote to a file that it had open
+- [KM2a](KM2a.md): `sync` misses a writer that it cannot see
+- [KM3](KM3.md): a killed `project rm` left the old versions readable
+- [KM4](KM4.md): a writer's malformed private file got honest servers accused
+- [KM5](KM5.md): after splits, saves were refused as over a quota that was mostly free
+- [KM5a](KM5a.md): a division between two quick splits loses room
+- [KM5b](KM5b.md): saves that race for the last of a split project's quota end with exit code 5
+- [KM6](KM6.md): members read `Suspended`, which nobody had set
+- [KM7](KM7.md): saves that a quota refused filled the disks
+- [KM7a](KM7a.md): an upload that paused lost its chunks, in a project within its bound
+- [KM7b](KM7b.md): the bound on uploads could end what stood for a receipt's lease
+- [KM7c](KM7c.md): a lying leaver kept out all of a project's large saves
+- [KM7d](KM7d.md): one writer can keep a project at its bound on unsaved uploads
+- [KM8](KM8.md): a bulk delete that did not match its checksum was carried out
+- [KQ1](KQ1.md): a power cut just after a recovery's order undid it
+- [KQ2](KQ2.md): after a second recovery, a primary accused an honest secondary
+- [KQ3](KQ3.md): a replayed fence with a lower header held up a recovery
+- [KQ4](KQ4.md): a client can miss that a recovery dropped its save
+- [KQ5](KQ5.md): one passing read error dropped a good chunk
+- [KQ6](KQ6.md): a kill before a hole was punched leaked its space
+- [KQ7](KQ7.md): `--site` refused a site that was added later
+- [KQ8](KQ8.md): an S3 key that was too long got 503 after 10 s
+- [KQ9](KQ9.md): whoever saw a `set-owner` order whose run failed can use it for a day
+- [KQ10](KQ10.md): a private project could be shared with a group, by its key in hex
+- [KQ11](KQ11.md): a primary that nobody could reach was not replaced, if it still sent heartbeats
+- [KQ12](KQ12.md): idle connections blocked `/health`
+- [KQ13](KQ13.md): in an outage beside one liar, a read said that every answer had failed verification
+- [KQ13a](KQ13a.md): beside one liar, a read that no other server answers exits with 7
+- [KQ14](KQ14.md): a change of a group that meets a change of administrators ends as a conflict
+- [KQ15](KQ15.md): a follower that knew of a later epoch than its parent's push accused that parent
 - [KR51](KR51.md): another user's link led out of a mount, if its way changed while it was followed
+- [KR97](KR97.md): a member was said to have lost content that its full disk had declined
 - [KR98](KR98.md): a site that crashes just after a save cannot serve that user without a quorum
+- [KR100](KR100.md): a paused machine stopped background work for twice as long
+- [LS1](LS1.md): `numpy.savetxt` could not write to a binary file
+- [LS2](LS2.md): `keel cp -` with a closed input saved an empty file
 - [MT1](MT1.md): a mount took a restored version for its own lost save, and saved a mixture
 - [MT2](MT2.md): a mount listed a renamed file under neither name
 - [MT3](MT3.md): a mount gave an old file after it had shown a later save, or its user had made one
@@ -660,6 +731,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [MT21a](MT21a.md): `keel pending --copy-to` left out a pending `chmod` with no word
 - [MT22](MT22.md): a mount saved Git's branch before its objects
 - [MT23](MT23.md): a file that was open during its rename went on reading its bytes at the old path
+- [MT24](MT24.md): a mount that ran through a recovery kept a folder's lost mode
+- [MT24a](MT24a.md): after a recovery, the mounted folder itself kept a lost mode
 - [MT25](MT25.md): `rm -r` and `sync` succeeded for a folder that stayed
 - [OP1](OP1.md): a server whose address was changed as the manual said never came back
 - [OP2](OP2.md): `ok-to-stop` counted a member whose disk was full
@@ -670,6 +743,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP7](OP7.md): swapping content disks in turn lost a file, though all was said to be well
 - [OP8](OP8.md): after a restore, `add` founded a living ring anew
 - [OP8a](OP8a.md): `status` said "all is well" while a server had a ring that the catalog had lost
+- [OP8b](OP8b.md): a server that an earlier release had added got a second id, and its ring never came back
 - [OP8c](OP8c.md): a catalog that was put back with no recovery gave out a lost ring's number
 - [OP8d](OP8d.md): a lost ring was stranded if its server's `founding.keel` was overwritten
 - [OP9](OP9.md): a restore brought a removed server back
@@ -693,6 +767,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP25](OP25.md): `admin group --dismiss` with a mistyped group said "Done"
 - [OP26](OP26.md): a content folder under `data/cache` was deleted at a start
 - [OP27](OP27.md): restored primaries refused newer secondaries, and used version numbers again
+- [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
 - [OP28a](OP28a.md): after a restore, a file's only version with bytes expired
 - [OP29](OP29.md): `recover` denied a loss while its survivors were still fetching content
 - [OP32](OP32.md): `admin revoke` locked a private project for good, though no key was lost
@@ -701,16 +776,29 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP35](OP35.md): a revoked administrator's key still gave orders
 - [OP36](OP36.md): balancing gave seats to the new server of a site that `--except` named
 - [OP37](OP37.md): no alert paged for a ring with one member down and one full
+- [OP38](OP38.md): a revoked user came back as an owner, with her recovery key
 - [OP39](OP39.md): naming a manager refilled a group's allowance of invitations
 - [OP40](OP40.md): a restore revived an invitation that `revoke` had withdrawn
 - [OP41](OP41.md): the `drain` that `recover` advised could never succeed
 - [OP42](OP42.md): `keel admin --key A rotate --key B` signed without key A
 - [OP43](OP43.md): a revoked key worked for as long as `recover` copied content
+- [OP43a](OP43a.md): an earlier loss excused a later recovery's missing content
+- [OP44](OP44.md): a restore gave retired administrators their power back, and shut out everyone who knew better
+- [OP44a](OP44a.md): a secondary that knew of a lost `rotate` never followed a ring again
 - [OP45](OP45.md): a restored cluster could not be recovered if addresses had changed since its backups
 - [OP46](OP46.md): after a restore, a ring that had moved a seat since the backups could not be recovered
 - [OP47](OP47.md): after a restore dropped an open file's version, reading it and unmounting seemed to hang
+- [OP48](OP48.md): a restore put a removed member back in her group
+- [OP48a](OP48a.md): a restore undid an `unshare` that the web site or the library had made
 - [OP50](OP50.md): a revoked key took office through an open nomination
 - [OP51](OP51.md): a dismissed manager's invitations were listed as open
+- [OP52](OP52.md): `recover` seated a server of a second `add`, and did not list it
+- [OP53](OP53.md): a ring that kept a lost `rotate` never again took a revocation
+- [OP54](OP54.md): under a repeated `rotate`, `add` succeeded and was forgotten
+- [OP56](OP56.md): one ring that was down made `accept-loss` skip every lost `unshare`
+- [OP57](OP57.md): a second new site was refused while the catalog was down
+- [OP59](OP59.md): `recover` took working rings back to the history of a lost `rotate`
+- [OP60](OP60.md): after a restore at new addresses, `recover` fenced the rings and stalled
 - [PB1](PB1.md): a folder's time did not move with a colleague's new file
 - [PB2](PB2.md): an S3 delete of one file removed the folder that a mount had made
 - [PB3](PB3.md): `sync --delete` took a missing bind mount for deleted files
@@ -727,6 +815,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PC13](PC13.md): just after a split, `project rm` said that an empty project still had files
 - [PC14](PC14.md): after many changes of administrators, `rotate` failed half way and no server could be replaced
 - [PC15](PC15.md): three deletes of a watch waited for each other
+- [PU14](PU14.md): an unexpanded `~` made a folder of that name
+- [PU15](PU15.md): a time with no offset was read as UTC
+- [PU17](PU17.md): `admin init` took slips in the cluster's file
 - [PY1](PY1.md): closing a compressed file hid a failed save
 - [PY2](PY2.md): a writer whose program failed saved part of its file
 - [PY3](PY3.md): after Ctrl-C, `fs.rm` went on in the background
@@ -768,6 +859,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TR6](TR6.md): while the catalog was down, a name read and deleted another project's files
 - [TR7](TR7.md): a backup of the only owner's key could not open a private project under its new name
 - [TR8](TR8.md): `group remove` said "no longer in", and the member kept her rights
+- [TR8a](TR8a.md): `unshare` said that a user was out though it could not read her groups
 - [TR9](TR9.md): a running watch deleted files in a project that had been restored under another name
 - [WB1](WB1.md): after one unrelated upload, the web site replaced a colleague's newer save
 - [WB2](WB2.md): the web site could not show a snapshot without a quorum
@@ -805,96 +897,3 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC11](XC11.md): a project's writer could overwrite a reader's files through `fs.get`
 - [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
-- [CI2](CI2.md): ten tests failed on a machine whose disk was over 85% full
-- [CI3](CI3.md): a save that fitted failed while an owner set a split project's quota again and again
-- [CL22a](CL22a.md): a worker's unsaved file passed unseen if only the workers used Keel
-- [CL22b](CL22b.md): a file that was open when a pool ended passed unseen, if only the workers used Keel
-- [CL47a](CL47a.md): an S3 tool's sync of a whole bucket ended a mount's lock
-- [CL50](CL50.md): on a disk with coarse times, `cp` saved bytes that the file never had
-- [CL52](CL52.md): `publish --exclude` opened an excluded file's folder to all
-- [CL53](CL53.md): `put` of a folder with a named pipe hung
-- [CL54](CL54.md): the mount of a removed snapshot went on serving an erased version
-- [CL58](CL58.md): `sync` and `publish` gave a folder the name of an excluded file
-- [CL59](CL59.md): `cp` garbled a name that is not UTF-8, so one file replaced another
-- [CL61](CL61.md): `cp -r` within Keel took away a folder's mode 700
-- [CL62](CL62.md): `rclone purge` succeeded, and left an object live with a snapshot's old bytes
-- [CL64](CL64.md): without `-r`, `restore` and `rm` of a folder succeeded and touched no file
-- [CL65](CL65.md): `diff` hid a folder's permissions, which `publish` then changed
-- [CL66](CL66.md): in a shared folder, `sync` reported a `chmod` that had failed
-- [CL67](CL67.md): `cp --metadata` of a file onto itself undid a save that raced with it
-- [CO34](CO34.md): `recover` seated spares whose disks were full or hung
-- [CO35](CO35.md): with no quorum, a lagging secondary hid a snapshot
-- [CO36](CO36.md): setting small files aside used up the inodes, and stopped every primary
-- [CO37](CO37.md): setting private versions aside filled a nearly full survivor
-- [CO39](CO39.md): setting a version aside deleted the copy of the same bytes from another project
-- [CO40](CO40.md): a survivor that stopped while it set versions aside never finished
-- [CO41](CO41.md): a member that had copied a state freed nothing for an hour
-- [FC28](FC28.md): the next job's container still replaced the last job's results
-- [FC29](FC29.md): `sync --exclude`, and `cp -r` of two sources, gave a file and a folder one name
-- [FC33](FC33.md): a job replaced another's results from a folder that was bound within a bound one
-- [FC34](FC34.md): in a user namespace, a download could not replace a file whose ACL named an unmapped user
-- [FC35](FC35.md): `sync` gave a file the name of a folder that `--exclude` named
-- [FC36](FC36.md): relabelling a folder undid a racing change of its permissions
-- [FC38](FC38.md): a sync that only narrowed a colleague's file changed its group and dropped its ACL
-- [FC40](FC40.md): below a setgid folder, `diff` listed every subfolder of a fresh download
-- [FC41](FC41.md): in a user namespace, an ordinary default ACL still stopped a download
-- [FC42](FC42.md): `sync` exited with 0 without saving a folder's new permissions
-- [FC43](FC43.md): `rm` refused a folder that was named together with all its files
-- [FM27](FM27.md): a shared lock's holder replaced a colleague's version with no copy
-- [FM29](FM29.md): unmounting a killed mount did not tell of a recovery's loss
-- [FM30](FM30.md): `keel pending` garbled a recovery's notice
-- [FP17](FP17.md): clearing a list saves a part, under a text wrapper
-- [FP17a](FP17a.md): dropping a plain text wrapper over zstandard or Arrow saved a part
-- [FP22](FP22.md): a failed transaction saved what pandas, Arrow or DuckDB wrote in it
-- [FP23](FP23.md): a handler's job saved a part, if it flushed the file before it closed it
-- [FP24](FP24.md): the collector of cycles saved a part, through a text wrapper over Arrow
-- [FP25](FP25.md): a `with` block that ended well was not saved, and the program could exit with 0
-- [FP26](FP26.md): with a file open, tasks that retried in handlers stalled the event loop
-- [FP27](FP27.md): under anyio, one task's handled error dropped another's whole file
-- [FP28](FP28.md): the package turned the collector of cycles off for good
-- [FP29](FP29.md): Dask's successful retry failed, because of its first attempt's file
-- [FR16](FR16.md): a retired key kept its power if the first recovery seated a new server
-- [FR17](FR17.md): repeating a lost `rotate` shut out everyone who knew of it
-- [FR2](FR2.md): a recovery from backups filled the disks of all the primaries
-- [FR21](FR21.md): `login` dropped the new addresses in a server's file
-- [FR22](FR22.md): two stale members hid the true catalog, and `recover` dropped all that it had saved
-- [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
-- [FS13](FS13.md): `ok-to-stop` counted a member whose disk was so slow that the ring then stalled
-- [FS14](FS14.md): a small disk that small files had filled stayed full after they were deleted
-- [FT10](FT10.md): a cache hid its own process's save
-- [FT11](FT11.md): a failed task saved a part, if a thread closed what `fsspec.open` returned
-- [FT12](FT12.md): an editor that made a file and then started `grep` replaced a colleague's version
-- [FT13](FT13.md): an export dropped the ACL of the file that it replaced
-- [FT5](FT5.md): two sites that took turns got conflicts' copies
-- [FT8](FT8.md): a read at a time through S3 gave a snapshot's older bytes
-- [FT9](FT9.md): shared locks on an empty file kept each other out
-- [K113](K113.md): some space of expired large files never came back
-- [KF1h](KF1h.md): commands failed with a profile on a network file system
-- [MT24](MT24.md): a mount that ran through a recovery kept a folder's lost mode
-- [MT24a](MT24a.md): after a recovery, the mounted folder itself kept a lost mode
-- [OP43a](OP43a.md): an earlier loss excused a later recovery's missing content
-- [OP44](OP44.md): a restore gave retired administrators their power back, and shut out everyone who knew better
-- [OP44a](OP44a.md): a secondary that knew of a lost `rotate` never followed a ring again
-- [OP48](OP48.md): a restore put a removed member back in her group
-- [OP48a](OP48a.md): a restore undid an `unshare` that the web site or the library had made
-- [OP52](OP52.md): `recover` seated a server of a second `add`, and did not list it
-- [OP53](OP53.md): a ring that kept a lost `rotate` never again took a revocation
-- [OP54](OP54.md): under a repeated `rotate`, `add` succeeded and was forgotten
-- [OP56](OP56.md): one ring that was down made `accept-loss` skip every lost `unshare`
-- [OP57](OP57.md): a second new site was refused while the catalog was down
-- [OP59](OP59.md): `recover` took working rings back to the history of a lost `rotate`
-- [OP60](OP60.md): after a restore at new addresses, `recover` fenced the rings and stalled
-- [TR8a](TR8a.md): `unshare` said that a user was out though it could not read her groups
-
-## No bug
-
-- [K59](K59.md): a member with an old disk votes in one ring before another shows its loss
-- [B8a](B8a.md): the keys of an ended epoch can lead a member that is still behind that epoch's end onto a fork
-- [K54](K54.md): outside the catalog a member keeps its voting key, and the catalog does not hear of a new one
-- [K49](K49.md): any listed server can fetch every project that is not private, which is a stated limit
-- [B7b](B7b.md): after a long outage, old versions stay past their limit, which is a stated limit
-- [K68](K68.md): two large runs ended with saved versions not read back
-- [FC31](FC31.md): a citation that counted a mount's lock cannot be exported again
-- [FC32](FC32.md): 30d0e7b7 calls a certificate with a list of chunks damaged
-- [JA6](JA6.md): a program that has a file open loses what it writes after a sync has replaced that file
-- [JA7](JA7.md): a first sync overwrites newer permissions

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 
 use super::command::{all_of, cargo, cargo_command, run};
 use super::system::Program;
-use super::{lint, promises, python, spec, system, tools};
+use super::{features, lint, promises, python, python_package, spec, system, tools};
 
 const NEXTEST: &str = "cargo-nextest@0.9.132";
 
@@ -35,6 +35,7 @@ pub fn check() -> Result<()> {
         ("clippy", &clippy),
         ("rustfmt", &|| cargo("fmt --all --check", &[])),
         ("the other linters", &|| lint::check(false)),
+        ("the shared features", &features::check),
         ("the models", &spec::check_models),
         ("the alerts", &test_alerts),
     ]);
@@ -93,6 +94,7 @@ fn install_python_tools() -> Result<()> {
     python::prepare("s3")?;
     python::prepare("web")?;
     python::prepare("python")?;
+    python_package::install_oldest_fsspec()?;
     if system::is_root() {
         promises::prepare()?;
     }

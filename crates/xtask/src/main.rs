@@ -1,9 +1,11 @@
 //! The project's development tasks, run as `cargo xtask`.
 
 mod bench;
+mod bug_index;
 mod check;
 mod command;
 mod dist;
+mod features;
 mod lint;
 mod long;
 #[cfg(test)]
@@ -47,6 +49,10 @@ enum Task {
         #[arg(long)]
         fix: bool,
     },
+    /// Write crates/features again, after a change to the dependencies.
+    Features,
+    /// Write the lists of journal/bugs/README.md again.
+    BugIndex,
     /// Run every model in spec/.
     Models,
     /// Drive the S3 gateway with real tools. Further arguments go to pytest.
@@ -112,6 +118,8 @@ fn perform(Arguments { built, task }: Arguments) -> anyhow::Result<()> {
         Task::Check => check::check(),
         Task::Long { parts } => long::check(&parts),
         Task::Lint { fix } => lint::check(fix),
+        Task::Features => features::write(),
+        Task::BugIndex => bug_index::write(),
         Task::Models => spec::check_models(),
         Task::S3 { arguments } => build().and_then(|()| python::test("s3", &arguments)),
         Task::Web { arguments } => {

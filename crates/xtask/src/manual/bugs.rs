@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use super::texts;
+use crate::bug_index::open_ids;
 
-const KNOWN_ISSUES: &str = include_str!("../../../../docs/reference/known-issues.md");
 const RULES: [&str; 2] =
     [include_str!("../../../../docs/protocol.md"), include_str!("../../../../docs/inside/leaders.md")];
 
@@ -13,12 +13,6 @@ fn leading_id(text: &str) -> Option<String> {
     let word = text.split(|letter: char| !letter.is_ascii_alphanumeric()).next()?;
     let rest = word.trim_start_matches(|letter: char| letter.is_ascii_uppercase());
     (rest != word && rest.starts_with(|letter: char| letter.is_ascii_digit())).then(|| word.to_owned())
-}
-
-/// The ids in the last column of the table of known issues.
-fn listed() -> BTreeSet<String> {
-    let cells = KNOWN_ISSUES.lines().filter_map(|row| row.strip_suffix(" |")?.rsplit("| ").next());
-    cells.flat_map(|cell| cell.split(", ")).filter_map(leading_id).collect()
 }
 
 /// The ids in the comments of expected failures, and in the names of the files in these folders.
@@ -39,13 +33,13 @@ fn no_bug_has_the_letter_of_a_rule() {
     let letters_of = |id: &str| String::from_iter(id.chars().take_while(char::is_ascii_uppercase));
     let letters = BTreeSet::from_iter(bold.filter_map(leading_id).map(|id| letters_of(&id)));
     assert!(letters.contains("R") && letters.contains("L"));
-    let bugs = &listed() | &marked(&["audit/bugs", "journal/bugs"]);
+    let bugs = &open_ids().unwrap() | &marked(&["audit/bugs", "journal/bugs"]);
     let shared = Vec::from_iter(bugs.iter().filter(|id| letters.contains(&letters_of(id))));
     assert!(shared.is_empty(), "these bugs could be taken for rules, so begin their ids with K: {shared:?}");
 }
 
 #[test]
 fn every_expected_failure_is_a_known_issue() {
-    let unlisted = &marked(&["audit/bugs"]) - &listed();
+    let unlisted = &marked(&["audit/bugs"]) - &open_ids().unwrap();
     assert!(unlisted.is_empty(), "docs/reference/known-issues.md has no row that ends in {unlisted:?}");
 }
