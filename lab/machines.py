@@ -64,6 +64,25 @@ def processor_seconds() -> dict[tuple[str, str], float]:
     return {key: count / os.sysconf("SC_CLK_TCK") for key, count in ticks.items()}
 
 
+def machine_counters() -> dict[str, float]:
+    """The seconds that this machine's cores and disks have spent so far, and the bytes that it has sent and written."""
+    user, nice, system, idle, iowait, irq, softirq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    ticks = {"user": user + nice, "kernel": system + irq + softirq, "iowait": iowait, "idle": idle, "stolen": stolen}
+    counters = {name: count / os.sysconf("SC_CLK_TCK") for name, count in ticks.items()}
+    counters["clock"] = time.monotonic()
+    disks = [(it / "stat").read_text().split() for it in Path("/sys/block").iterdir() if (it / "device").exists()]
+    counters["disk_busy"] = sum(int(disk[9]) for disk in disks) / 1000
+    counters["written_bytes"] = sum(int(disk[6]) for disk in disks) * 512
+    links = [it for it in Path("/sys/class/net").iterdir() if (it / "device").exists()]
+    counters["sent_bytes"] = sum(int((it / "statistics/tx_bytes").read_text()) for it in links)
+    counters["queued"] = 0
+    for thread in Path("/proc").glob("[0-9]*/task/*/schedstat"):
+        with suppress(OSError):
+            if (thread.parents[2] / "comm").read_text().startswith("keel"):
+                counters["queued"] += int(thread.read_text().split()[1]) / 1e9
+    return counters
+
+
 def runs_until(lab: "subprocess.Popen[bytes]", when: float) -> bool:
     with suppress(subprocess.TimeoutExpired):
         lab.wait(when - time.time())
@@ -71,7 +90,10 @@ def runs_until(lab: "subprocess.Popen[bytes]", when: float) -> bool:
 
 
 def run_lab(args: argparse.Namespace, start: float) -> int:
-    """Runs this machine's part, and writes the cores that were in use during the measured run to `cores.json`."""
+    """Runs this machine's part, and writes the cores that were in use during the measured run to `cores.json`.
+
+    `rates.json` gets how fast each of the machine's counters grew.
+    """
     folder = args.out / args.me
     folder.mkdir(parents=True)
     own = ["--any-core", "--hosts", args.hosts, "--me", args.me, "--start-at", f"{start:.3f}", "--out", folder]
@@ -79,9 +101,13 @@ def run_lab(args: argparse.Namespace, start: float) -> int:
     with (folder / "output").open("w") as output:
         lab = subprocess.Popen(["keel-lab", "run", *own, *args.arguments], stdout=output, stderr=output)
     if runs_until(lab, start):
+        counted = machine_counters()
         before, began = processor_seconds(), time.time()
         if runs_until(lab, start + json.loads((folder / "setup.json").read_text())["workload"]["duration_s"]):
             after, elapsed = processor_seconds(), time.time() - began
+            grown = {name: count - counted[name] for name, count in machine_counters().items()}
+            rates = {name: growth / grown["clock"] for name, growth in grown.items()}
+            (folder / "rates.json").write_text(json.dumps(rates))
             for key, seconds in after.items():
                 cores[key[0]] += round(1000 * (seconds - before.get(key, 0)) / elapsed)
     (folder / "cores.json").write_text(json.dumps({name: share / 1000 for name, share in cores.most_common()}))
