@@ -88,6 +88,8 @@ Language models wrote every entry, and made every review and check that one repo
 - [S3 as tools expect it](s3-as-tools-expect-it.md): why rclone was slow, and who pays for an MD5
 - [S3 beside Keel's own programs](s3-beside-keel.md): folder markers, modes, history, mistyped buckets and long copies
 - [No false calm](no-false-calm.md): an alert that one server could silence, and a page that said "All is well"
+- [Following links](following-links.md): a link is read as its file or not at all, and why not one to a folder
+- [A bucket in the host name](a-bucket-in-the-host-name.md): why an unknown name is refused
 - [The S3 gateway](the-s3-gateway.md): why the ring, and not the gateway, keeps the rules of versions, uploads and retries
 - [A site in the browser](a-site-in-the-browser.md): a cookie on a shared machine, and a binary that installs anywhere
 

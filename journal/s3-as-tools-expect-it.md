@@ -55,3 +55,9 @@ and `bucket-region` ignored in `ListBuckets`. We had no account with S3, so wher
 
 The model test failed to finish on our first run. It waits up to 120 s for every operation to have succeeded, and its clients did not know `GetObjectAttributes`, so it made a record thirteen times the usual size.
 The model now has that operation. We let the checker finish that record: it took 22 minutes, and found nothing wrong.
+
+## Names that XML cannot hold
+
+boto3 reported 500 for a bulk delete of a key with a control character, after the key was gone. The gateway had answered 200, and repeated the key. botocore takes a 200 that it cannot parse for an error.
+Beginning and completing an upload had the same fault. Refusing such a request would stop every tool that empties a bucket, and leaving the key out would break those that read it. So every reply percent-encodes such characters.
+The exception is a listing without `encoding-type=url`, where that would be a name that no object has.

@@ -16,7 +16,7 @@ The two cannot be told apart, but they need not be. Such a request never applies
 
 ## Cost
 
-With the SDK for C++, a true retry gets 503 if its first answer was lost and someone has written since. P73 promises it the first success, so that is the known issue XC2c. No gateway can fix both, since the requests are the same. It still applies once. Every other SDK is as it was.
+With the SDK for C++, a true retry gets 503 if its first answer was lost and someone has written since. P73 promises it the first success, so that was the known issue XC2c, and is now among the manual's limits. No gateway can fix both, since the requests are the same. It still applies once. Every other SDK is as it was.
 Two such calls that save the same bytes, one straight after the other, make one version. If both had `If-None-Match`, both are told that they won.
 
 ## Tests

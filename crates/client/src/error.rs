@@ -131,6 +131,9 @@ pub enum Error {
     Invalid(Invalid),
     #[error("{what}: {cause}")]
     Io { what: String, cause: io::Error },
+    /// A read met a link that leads to no file. It must never pass for a missing file.
+    #[error("{0}")]
+    Link(String),
 }
 
 /// The kind of an error, which is all that a script needs. The `keel` command has an exit code for each.
@@ -209,6 +212,7 @@ impl Error {
     pub fn class(&self) -> Class {
         match self {
             Self::Invalid(_)
+            | Self::Link(_)
             | Self::ReadOnly
             | Self::Refused(
                 Refusal::TooMuchToPublish | Refusal::Invalid | Refusal::Latest | Refusal::HasHistory,

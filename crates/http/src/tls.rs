@@ -49,6 +49,17 @@ impl Renewing {
 }
 
 impl Tls {
+    /// The host names in the certificate, without the wildcards.
+    pub fn names(&self) -> Result<Vec<String>, Error> {
+        let read = || -> Result<_, AnyError> {
+            let certificate = CertificateDer::from_pem_file(&self.certificates)?;
+            let certificate = webpki::EndEntityCert::try_from(&certificate)?;
+            Ok(certificate.valid_dns_names().filter(|name| !name.contains('*')).map(String::from).collect())
+        };
+        let what = format!("cannot read {}", self.certificates.display());
+        read().map_err(io::Error::other).map_err(Error::io(what))
+    }
+
     fn stamps(&self) -> Stamps {
         let stamp = |file: fs::Metadata| (file.ino(), file.len(), file.ctime(), file.ctime_nsec());
         [&self.certificates, &self.key].map(|path| fs::metadata(path).ok().map(stamp))

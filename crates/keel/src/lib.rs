@@ -35,6 +35,7 @@ mod error;
 mod handle;
 mod just_listed;
 mod likeness;
+mod links;
 mod listing;
 mod live;
 mod next_files;
@@ -51,7 +52,7 @@ mod writer;
 
 pub use address::{Address, SCHEME};
 pub use bytes::Bytes;
-pub use entry::Entry;
+pub use entry::{Entry, Target};
 pub use error::{Error, ErrorKind, Result};
 pub use handle::{Catalog, Freshness, JOB_VARIABLE, Keel, Options};
 pub use keel_client::{Access, Fingerprint, Identity, IdentityKind, Role};

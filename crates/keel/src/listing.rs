@@ -1,9 +1,9 @@
 //! The entries of a folder, a page at a time.
 
-use keel_client::Lister;
+use keel_client::{Kind, Lister};
 use keel_proof::{Key, ProjectId};
 
-use crate::raw::Handle;
+use crate::raw::{Handle, Links};
 use crate::{Entry, Error, Result};
 
 /// A folder's entries, in the order of their paths. Each ring's part shows one moment, so a rename is never half shown.
@@ -16,10 +16,17 @@ pub struct Listing {
     /// Whether anything has shown that the folder exists.
     exists: bool,
     page: std::vec::IntoIter<Entry>,
+    /// Set if links are followed.
+    links: Option<Links>,
 }
 
 impl Listing {
-    pub(crate) fn new(keel: Handle, prefix: Key, delimiter: Option<&'static str>) -> Self {
+    pub(crate) fn new(
+        keel: Handle,
+        prefix: Key,
+        delimiter: Option<&'static str>,
+        links: Option<Links>,
+    ) -> Self {
         let (user, recency) = (&keel.reader, keel.recency);
         let mut lister = Lister::new(user, prefix.clone(), "", recency);
         lister.delimiter = delimiter;
@@ -30,6 +37,7 @@ impl Listing {
             exists: prefix.path.is_empty(),
             prefix: prefix.path,
             page: Default::default(),
+            links,
         }
     }
 
@@ -42,20 +50,39 @@ impl Listing {
             // A page that is dropped, or not remembered, must be read again.
             let mut lister = self.lister.clone();
             let items = self.keel.remembering(lister.next()).await?;
-            self.lister = lister;
             let Some(items) = items else {
+                self.lister = lister;
                 let absent = || Error::not_found(format!("there is no folder {:?}", self.prefix));
                 return self.exists.then_some(None).ok_or_else(absent);
             };
             self.keel.note_listing(self.project, &items);
-            if let Some((listed, shown)) = self.keel.just_listed(self.project).zip(self.lister.shown.clone())
-            {
+            if let Some((listed, shown)) = self.keel.just_listed(self.project).zip(lister.shown.clone()) {
                 listed.note(self.project, &items, shown);
             }
             self.exists |= !items.is_empty();
-            let entries = items.into_iter().filter_map(Entry::of_listed);
-            self.page = Vec::from_iter(entries.filter(|entry| entry.path != self.prefix)).into_iter();
+            let mut entries = Vec::from_iter(items.into_iter().filter_map(Entry::of_listed));
+            entries.retain(|entry| entry.path != self.prefix);
+            self.follow(&lister, &mut entries).await?;
+            self.lister = lister;
+            self.page = entries.into_iter();
         }
+    }
+
+    /// Gives each link of the page that `lister` has just read its target.
+    async fn follow(&mut self, lister: &Lister<'static>, page: &mut [Entry]) -> Result<()> {
+        let Some(links) = &mut self.links else { return Ok(()) };
+        links.note(lister);
+        let entries = Vec::from_iter(page.iter_mut().filter(|entry| entry.attributes.kind == Kind::Link));
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let listed = entries.iter().filter_map(|link| Some((link.path.clone(), link.version.clone()?)));
+        let listed = Vec::from_iter(listed);
+        let targets = self.keel.remembering(links.targets(listed)).await?;
+        for (entry, target) in entries.into_iter().zip(targets) {
+            entry.target = target.map(Box::new);
+        }
+        Ok(())
     }
 
     /// All the remaining entries.

@@ -2,6 +2,7 @@
 
 mod clashes;
 pub mod exact;
+mod following;
 mod looking;
 mod saving;
 pub(crate) mod sharing;
@@ -16,7 +17,7 @@ use keel_proof::limits::{CLOCK_TOLERANCE, PAGE_ITEMS, PATH_BYTES, REQUEST_LIFETI
 use keel_proof::{Condition, Document, Key, Move, ProjectId, RequestKey, Version, VersionNumber};
 
 use crate::entry::folder_prefix;
-use crate::raw::{Handle, first_in};
+use crate::raw::{Handle, Links, first_in};
 use crate::{Address, Entry, Error, Listing, Reader, Result, Saved, Writer};
 
 /// A tree of files. Paths are relative to its top, with `/` between folders. Clones are cheap.
@@ -24,6 +25,7 @@ use crate::{Address, Entry, Error, Listing, Reader, Result, Saved, Writer};
 pub struct Project {
     pub(crate) keel: Handle,
     record: Arc<Record>,
+    follows_links: bool,
 }
 
 struct Record {
@@ -34,7 +36,7 @@ struct Record {
 
 impl Project {
     pub(crate) fn new(keel: Handle, id: ProjectId, name: &str) -> Self {
-        Self { keel, record: Arc::new(Record { id, name: name.into() }) }
+        Self { keel, record: Arc::new(Record { id, name: name.into() }), follows_links: false }
     }
 
     /// What tells this project from any other that has had its name.
@@ -83,6 +85,9 @@ impl Project {
                 && let Some(version) = self.latest(&self.key(path)?).await?
                 && let Some(entry) = Entry::of_version(path.into(), version)
             {
+                if self.follows_links && entry.attributes.kind == Kind::Link {
+                    return Ok(Box::pin(self.links_after(path).with_target(entry)).await?);
+                }
                 return Ok(entry);
             }
             let first = first_in(user, Key::new(self.record.id, &prefix), recency).await;
@@ -94,7 +99,7 @@ impl Project {
             }
             match first? {
                 Some(marker) if marker.path == prefix => Ok(marker),
-                None if !path.is_empty() => Err(self.no_file(path)),
+                None if !path.is_empty() => Err(self.missing(path).await),
                 _ => Ok(Entry::folder(prefix)),
             }
         };
@@ -117,12 +122,22 @@ impl Project {
 
     /// What is directly in this folder. The project's top has the empty path.
     pub fn list(&self, folder: &str) -> Listing {
-        Listing::new(self.keel.clone(), Key::new(self.record.id, folder_prefix(folder)), Some("/"))
+        Listing::new(
+            self.keel.clone(),
+            Key::new(self.record.id, folder_prefix(folder)),
+            Some("/"),
+            self.links_of_a_listing(),
+        )
     }
 
     /// Every file and link in this folder and below it, and each folder that was saved in its own right.
     pub fn walk(&self, folder: &str) -> Listing {
-        Listing::new(self.keel.clone(), Key::new(self.record.id, folder_prefix(folder)), None)
+        Listing::new(
+            self.keel.clone(),
+            Key::new(self.record.id, folder_prefix(folder)),
+            None,
+            self.links_of_a_listing(),
+        )
     }
 
     /// The versions of a file that are kept, newest first. A delete is a version with no content.
@@ -143,7 +158,7 @@ impl Project {
         self.keel.remembering(read).await
     }
 
-    /// Opens the latest version of a file. A link is not followed: its bytes are the path of its target.
+    /// Opens the latest version of a file. A link's bytes are the path of its target, but for [`Self::following_links`].
     pub async fn open(&self, path: &str) -> Result<Reader> {
         self.open_pick(path, Pick::Latest).await
     }
@@ -300,8 +315,12 @@ impl Project {
             Some((_, entry)) if entry.attributes.kind == Kind::Folder => {
                 Err(Error::invalid("that is a folder"))
             }
+            Some((_, entry)) if self.follows_links && entry.attributes.kind == Kind::Link => match pick {
+                Pick::Latest => self.open_behind(path).await,
+                Pick::Version(_) => Err(Links::refuse_version(path).into()),
+            },
             Some((content, entry)) => Ok(Reader::new(self.keel.clone(), key, content, entry, bytes)),
-            None => Err(self.no_file(path)),
+            None => Err(self.missing(path).await),
         }
     }
 
@@ -310,7 +329,7 @@ impl Project {
         if self.is_read_only() {
             return Err(Error::from(Cause::ReadOnly).about(self.address(path)));
         }
-        Ok(Self { keel: self.keel.for_one_call(), record: Arc::clone(&self.record) })
+        Ok(Self { keel: self.keel.for_one_call(), record: Arc::clone(&self.record), follows_links: false })
     }
 
     /// Whether it has lost its name, and was opened as `NAME~ID`.

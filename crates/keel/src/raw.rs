@@ -16,14 +16,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::Stream;
 pub use keel_client::Profile;
-use keel_client::{Attributes, Error, FloorStore, Kind, Lister, Md5, Pick, Recency, Staged, User};
+use keel_client::{Attributes, Error, FloorStore, Kind, Md5, Pick, Recency, Staged, User};
 use keel_proof::content::{CHUNK_BYTES, Content};
 use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, Version};
 use tokio::io::AsyncRead;
 
 use crate::cache::Cache;
+pub use crate::entry::first_in;
 use crate::just_listed::JustListed;
 pub use crate::likeness::users_labels;
+pub use crate::links::Links;
 use crate::next_files::NextFiles;
 use crate::read_ahead::{Places, Source};
 pub use crate::saving::save_staged;
@@ -221,7 +223,8 @@ impl Handle {
     /// ⚠ The cache checks no right. Open only what a read by this user has just shown.
     pub fn open(&self, key: Key, content: Content) -> Reader {
         let attributes = Attributes::bare(Kind::File);
-        let entry = Entry { path: key.path.clone(), attributes, size: content.size, version: None };
+        let entry =
+            Entry { path: key.path.clone(), attributes, size: content.size, version: None, target: None };
         Reader::new(self.clone(), key, content, entry, None)
     }
 
@@ -254,18 +257,6 @@ impl Handle {
     pub(crate) fn places(&self) -> &Places {
         &self.shared.places
     }
-}
-
-/// The first entry whose path has this prefix. A folder's marker, if it has one, comes before all its files.
-pub async fn first_in(user: &User, prefix: Key, recency: Recency) -> Result<Option<Entry>, Error> {
-    let mut lister = Lister::new(user, prefix, "", recency);
-    // A page of deleted files is empty, and need not be the last.
-    while let Some(items) = lister.next_of(1).await? {
-        if let Some(first) = items.into_iter().find_map(Entry::of_listed) {
-            return Ok(Some(first));
-        }
-    }
-    Ok(None)
 }
 
 /// A directory that has the site of this name, if there is one. The site may have joined since the profile was made.

@@ -43,16 +43,19 @@ class Keel:
         waits = _duration("timeout", timeout), _duration("max_stale", max_stale)
         self._native = PerProcess(partial(_connect, profile, site, fresh, *waits, cache_bytes and int(cache_bytes)))
 
-    def project(self, name: str) -> "Project":
-        """The project that this name means to the user. If the name has passed to someone else's, this fails."""
-        return Project(self, name)
+    def project(self, name: str, *, follow_links: bool = False) -> "Project":
+        """The project that this name means to the user. If the name has passed to someone else's, this fails.
+
+        With `follow_links`, opening a link gives the file that it leads to, or fails, and each entry has its `target`.
+        """
+        return Project(self, name, follow_links)
 
     def projects(self) -> list[str]:
         """The names of all projects, whether or not the user may read them."""
         return self._native.get().projects().wait()
 
-    def _named(self, name: str) -> _native.Project:
-        return self._native.get().project(name)
+    def _named(self, name: str, follow_links: bool = False) -> _native.Project:
+        return self._native.get().project(name, follow_links)
 
 
 class Project:
@@ -62,9 +65,9 @@ class Project:
     there is no such file. Otherwise it raises `Conflict`.
     """
 
-    def __init__(self, keel: Keel, name: str) -> None:
+    def __init__(self, keel: Keel, name: str, follow_links: bool = False) -> None:
         self.name = name
-        self._native = PerProcess(partial(keel._named, name))
+        self._native = PerProcess(partial(keel._named, name, bool(follow_links)))
         self.is_private = self._native.get().is_private().wait()
         """Whether the files are encrypted before they leave this machine."""
 
@@ -88,12 +91,12 @@ class Project:
         return self._entries(folder, is_recursive=True)
 
     def open(self, path: str, *, version: int | None = None) -> Reader:
-        """Opens a file's latest version, or another. A link is not followed: its bytes are the path of its target."""
+        """Opens a file's latest version, or another. Without `follow_links`, a link's bytes are its target's path."""
         return Reader(self, self._native.get().open(path, version).wait())
 
     def read(self, path: str, *, version: int | None = None) -> bytes:
         """All the bytes of a file's latest version, or of another."""
-        return self._native.get().read(path, version, None, None).wait()[1]
+        return self._native.get().read(path, version, None, None).wait()
 
     def create(
         self,

@@ -8,7 +8,7 @@ from typing import Any
 
 from fsspec.utils import glob_translate
 
-from ._errors import NotFound
+from ._errors import Invalid, NotFound
 
 Info = dict[str, Any]
 
@@ -26,6 +26,21 @@ def matches_and_below(tree: dict[str, Info], pattern: str, maxdepth: float) -> d
         is_match = depth_of(name) <= deepest and regex.match(name + slash)
         levels[name] = 0 if is_match else levels.get(name.rpartition("/")[0], math.inf) + 1
     return {name: info for name, info in tree.items() if levels[name] < maxdepth}
+
+
+def require_no_link_passed(infos: list[Info], pattern: str) -> None:
+    """Fails if the pattern could match something behind a link to a folder. It would leave that out unseen."""
+    links = [info for info in infos if "linked_folder" in info]
+    if not links:
+        return
+    whole = re.compile(glob_translate(pattern))
+    folders = [re.compile(glob_translate(pattern[: slash.start()])) for slash in re.finditer("/", pattern)]
+    for link in links:
+        if not whole.match(link["name"]) and any(folder.match(link["name"]) for folder in folders):
+            raise Invalid(
+                f"{pattern!r} goes through {link['name']!r}, which is a link to the folder {link['linked_folder']!r}; "
+                "name the folders themselves"
+            )
 
 
 def walk(

@@ -41,6 +41,10 @@ class Entry:
     """That file's modification time."""
     version: Version | None
     """A folder that is known only by its files has none."""
+    target: Entry | None = None
+    """The file or folder that a link leads to, if links are followed and this one can be."""
+    target_since: datetime | None = None
+    """When that file, or a link on the way to it, was last saved."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,5 +67,9 @@ def version_of(fields: _Version) -> Version:
 
 
 def entry_of(fields: _Entry) -> Entry:
-    path, kind, size, mode, modified, version = fields
-    return Entry(path, kind, size, mode, modified, version and version_of(version))
+    (path, kind, size, mode, modified, version), followed = fields
+    if followed is None:
+        return Entry(path, kind, size, mode, modified, version and version_of(version))
+    target = entry_of((followed[0], None))
+    since = datetime.fromtimestamp(followed[1] / 1e9, UTC)
+    return Entry(path, kind, size, mode, modified, version and version_of(version), target, since)

@@ -26,6 +26,7 @@ pub struct Project(Owned<Arc<Named>>);
 struct Named {
     keel: keel::Keel,
     name: String,
+    follows_links: bool,
     project: OnceCell<keel::Project>,
 }
 
@@ -48,8 +49,9 @@ pub fn connect(
 
 #[pymethods]
 impl Keel {
-    fn project(&self, name: String) -> Project {
-        Project(Owned::new(Arc::new(Named { keel: self.0.clone(), name, project: OnceCell::new() })))
+    fn project(&self, name: String, follows_links: bool) -> Project {
+        let named = Named { keel: self.0.clone(), name, follows_links, project: OnceCell::new() };
+        Project(Owned::new(Arc::new(named)))
     }
 
     fn is_secret(&self, start: Vec<u8>) -> Call {
@@ -72,7 +74,8 @@ impl Project {
         let named = Arc::clone(&self.0);
         Call::new(async move {
             let project = named.project.get_or_try_init(|| Box::pin(named.keel.project(&named.name))).await?;
-            Box::pin(work(project.clone())).await
+            let project = if named.follows_links { project.following_links() } else { project.clone() };
+            Box::pin(work(project)).await
         })
     }
 }
@@ -103,15 +106,14 @@ impl Project {
         self.call(async move |project| open(&project, &path, version).await.map(Reader::new))
     }
 
-    /// A file's kind, and the bytes that Python's `[start:end]` would pick.
+    /// The bytes that Python's `[start:end]` would pick.
     fn read(&self, path: String, version: Option<u64>, start: Option<i64>, end: Option<i64>) -> Call {
         self.call(async move |project| {
             let reader = open(&project, &path, version).await?;
             let size = reader.entry().size;
             let offset = |index: i64| u64::try_from(index).unwrap_or(size.saturating_add_signed(index));
             let (start, end) = (start.map_or(0, offset), end.map_or(size, offset));
-            let bytes = reader.read_at(start, end.saturating_sub(start) as usize).await?;
-            Ok((reader.entry().attributes.kind.name(), bytes))
+            reader.read_at(start, end.saturating_sub(start) as usize).await
         })
     }
 

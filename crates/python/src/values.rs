@@ -12,7 +12,10 @@ pub const NANOS_A_SECOND: i128 = 1_000_000_000;
 type VersionFields = (u64, String, i128, Option<(u64, String)>, BTreeMap<String, Vec<u8>>);
 
 /// The path, kind, size, mode, modification time and version.
-pub type EntryFields = (String, &'static str, u64, Option<u32>, Option<i128>, Option<VersionFields>);
+type OwnFields = (String, &'static str, u64, Option<u32>, Option<i128>, Option<VersionFields>);
+
+/// An entry's own fields, and those of a link's target with the time since which it has led there.
+pub type EntryFields = (OwnFields, Option<(OwnFields, i128)>);
 
 pub fn version(Version { number, author, time, content, metadata, .. }: Version) -> VersionFields {
     let content = content.map(|content| (content.size, content.root.to_string()));
@@ -20,7 +23,12 @@ pub fn version(Version { number, author, time, content, metadata, .. }: Version)
     (number.0, author.to_string(), nanos(time.into()), content, labels.collect())
 }
 
-pub fn entry(entry: Entry) -> EntryFields {
+pub fn entry(mut entry: Entry) -> EntryFields {
+    let target = entry.target.take().map(|target| (own_fields(target.entry), nanos(target.since.into())));
+    (own_fields(entry), target)
+}
+
+fn own_fields(entry: Entry) -> OwnFields {
     let keel::Attributes { kind, mode, modified } = entry.attributes;
     (entry.path, kind.name(), entry.size, mode, modified.map(nanos), entry.version.map(version))
 }

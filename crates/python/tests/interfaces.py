@@ -5,6 +5,7 @@ An address is `project/path`. `meanwhile` is a colleague's act, which comes afte
 
 import contextlib
 import html
+import json
 import os
 import pty
 import re
@@ -14,6 +15,7 @@ import time
 import urllib.error
 import urllib.request
 from pathlib import Path
+from unittest import mock
 from urllib.parse import quote, urlencode, urljoin
 
 import fsspec
@@ -49,6 +51,10 @@ class Interface(contextlib.ExitStack):
     def copy_folder(self, source, target, file):
         self.copy(f"{source}/{file}", f"{target}/{file}")
 
+    def copy_link(self, source, target, link):
+        """Copies a folder's link as a link."""
+        self.copy_folder(source, target, link)
+
 
 class Command(Interface):
     def save(self, address, data, *options):
@@ -62,6 +68,9 @@ class Command(Interface):
 
     def copy(self, source, target):
         command("cp", f"keel://{source}", f"keel://{target}")
+
+    def copy_link(self, source, target, link):
+        command("cp", "-r", f"keel://{source}", f"keel://{target}")
 
     def upload(self, local, folder):
         return command("cp", "-r", local, f"keel://{folder}")
@@ -144,6 +153,15 @@ class S3(Interface):
 
     def copy(self, source, target):
         self.save(target, b"", f"x-amz-copy-source: {source}")
+
+    def copy_link(self, source, target, link):
+        words = ["keel", "s3", "--json", "--keep-links", "--listen", "127.0.0.1:0"]
+        with subprocess.Popen(words, stdout=subprocess.PIPE) as gateway:
+            try:
+                with mock.patch.dict(os.environ, json.loads(gateway.stdout.readline())["environment"]):
+                    self.copy_folder(source, target, link)
+            finally:
+                gateway.kill()
 
     def listing(self, folder):
         (project, path), pages, token = folder.split("/", 1), "", ""
@@ -258,6 +276,9 @@ class Python(Interface):
 
     def copy(self, source, target):
         self.fs.copy(source, target)
+
+    def copy_link(self, source, target, link):
+        self.fs.copy(source, target, recursive=True)
 
     def upload(self, local, folder):
         self.fs.put(f"{local}/", folder, recursive=True)

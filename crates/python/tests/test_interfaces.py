@@ -205,7 +205,7 @@ def test_anothers_link_stays_theirs(user, enrol, tmp_path):
     if isinstance(user, Web):
         user.restore(f"{name}/d/link", project.stat("d/link").version.number, project.remove("d/link").version)
     else:
-        user.copy_folder(f"{name}/d", f"{name}/e", "link")
+        user.copy_link(f"{name}/d", f"{name}/e", "link")
     folder = "d" if isinstance(user, Web) else "e"
     with contextlib.suppress(OSError):
         command("cp", "-r", f"keel://{name}/{folder}", tmp_path / "wary")

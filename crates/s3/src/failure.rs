@@ -6,6 +6,8 @@ use s3s::{S3Error, S3ErrorCode};
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
+const UNREADABLE_LINK: &str = "UnreadableLink";
+
 /// The error that a request is answered with.
 #[derive(Debug)]
 pub struct Failure(pub S3Error);
@@ -34,6 +36,10 @@ impl Failure {
     /// Whether an SDK reports the error to its caller, and does not retry.
     pub fn is_final(&self) -> bool {
         self.0.status_code().is_some_and(|status| status.is_client_error())
+    }
+
+    pub fn is_of_a_link(&self) -> bool {
+        self.0.code().as_str() == UNREADABLE_LINK
     }
 
     /// Whether the bucket is missing, or closed to this user.
@@ -101,6 +107,9 @@ impl From<Error> for Failure {
                 let mut gone = Self::custom("NoLongerKept", http::StatusCode::GONE, error.to_string());
                 gone.0.set_source(Box::new(error));
                 return gone;
+            }
+            (Error::Link(why), _) => {
+                return Self::custom(UNREADABLE_LINK, http::StatusCode::CONFLICT, why.clone());
             }
             (Error::NoRing, _) => S3ErrorCode::ServiceUnavailable,
             // As for a version under S3's object lock.

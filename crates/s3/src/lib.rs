@@ -15,9 +15,11 @@ mod bucket;
 mod checksum;
 mod failure;
 mod front;
+mod serving;
 
 pub use front::{AccessKey, Gateway, PublicFolder, REGION};
 pub use keel_http::{Options, Tls};
+pub use serving::Serving;
 
 /// What the fuzzers call. It is no part of this crate's interface.
 #[doc(hidden)]

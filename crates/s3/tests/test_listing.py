@@ -65,3 +65,13 @@ def test_a_file_that_is_moved_between_two_pages_is_listed_once(user, bucket):
         assert [name for _, name in seen + [it for page in pages for it in names(page)]] == keys
         user.run("keel", "mv", f"keel://{bucket.name}/0", f"keel://{bucket.name}/6")
     assert names(bucket.list_objects(Marker=keys[5])) == [("file", "6")]
+
+
+def test_a_marker_sorts_between_its_page_and_the_next(bucket):
+    keys = sorted(["a", "a\t", "a b", "a b!", "a b!.txt", "a1", "a10", "a1[", "b"])
+    for key in keys:
+        bucket.put(key)
+    pages = bucket.pages("list_objects", 1)
+    assert [page["Contents"][0]["Key"] for page in pages] == keys
+    for page, key, following in zip(pages, keys, keys[1:]):
+        assert key <= page["NextMarker"] < following

@@ -2,6 +2,8 @@
 
 import datetime
 import secrets
+import subprocess
+import time
 
 import numpy
 import pyarrow
@@ -9,7 +11,7 @@ import pyarrow.dataset
 import pytest
 import s3fs
 import zarr
-from harness import Bucket, refused
+from harness import Bucket, gateway, refused
 from tools import read_tree
 
 
@@ -80,10 +82,12 @@ def test_a_mode_reads_the_same_in_octal_and_as_c_reads_a_number(user, project, t
     """rclone takes it for octal. s3fs-fuse takes it for decimal, unless it begins with 0."""
     (tmp_path / "link").symlink_to("folder/file")
     save(user, project, tmp_path, ["folder/file"])
-    for name in ["folder/", "folder/file", "link"]:
-        project.copy_object(Key="copy/" + name, CopySource=f"{project.name}/top/{name}")
-        for top in ["top/", "copy/"]:
-            assert project.head_object(Key=top + name)["Metadata"]["mode"] == f"0{(tmp_path / name).lstat().st_mode:o}"
+    with gateway(user, "--keep-links") as (keeping,):
+        kept = Bucket(keeping.boto(), project.name)
+        for name in ["folder/", "folder/file", "link"]:
+            kept.copy_object(Key="copy/" + name, CopySource=f"{project.name}/top/{name}")
+            for top in ["top/", "copy/"]:
+                assert kept.head_object(Key=top + name)["Metadata"]["mode"] == f"0{(tmp_path / name).lstat().st_mode:o}"
     for theirs in ["100644", "33188", "41471"]:
         project.put("theirs", Metadata={"mode": theirs})
         assert project.head_object(Key="theirs")["Metadata"] == {"mode": theirs}
@@ -109,6 +113,42 @@ def test_rclone_fetches_a_folder_as_it_was(user, project, tmp_path):
 
     assert fetch(moment) == then
     assert fetch(moment + datetime.timedelta(days=1)) == read_tree(folder) | {"by-s3": b"replaced"}
+
+
+def test_rclone_at_a_time_agrees_with_keel_or_fails_as_it_does(user, project, tmp_path):
+    address, times = f"keel://{project.name}/d/f", []
+
+    def note_time():
+        time.sleep(0.3)
+        times.append(datetime.datetime.now(datetime.UTC).isoformat())
+        time.sleep(0.3)
+
+    project.put("d/other")
+    note_time()
+    for step in ["1", "2", "3", "4", "delete", "6", "7", "8", "9"]:
+        project.delete_object(Key="d/f") if step == "delete" else project.put("d/f", step.encode())
+        note_time()
+    for number in [1, 4, 7, 8]:
+        user.run("keel", "rm", "--erase-version", number, address)
+    answers = []
+    for index, at in enumerate(times):
+        place, run = tmp_path / str(index), {"env": user.environment, "capture_output": True, "check": False}
+        own = subprocess.run(["keel", "cat", "--at", at, address], **run)
+        rclone = ["rclone", "copy", "--retries=1", "--s3-version-at", at, f"keel:{project.name}/d", place]
+        is_known = own.returncode == 0 or b"deleted by" in own.stderr
+        assert (subprocess.run(rclone, **run).returncode == 0) == is_known, own.stderr
+        assert read_tree(place).get("f", b"") == own.stdout
+        answers.append(own.stdout)
+    assert [it for it in answers if it] == [b"2", b"9"]
+
+
+def test_tools_read_a_link_as_its_file(user, project, tmp_path):
+    (folder := tmp_path / "up/set").mkdir(parents=True)
+    (folder / "b").symlink_to("../store/with a long name")
+    save(user, project, folder.parent, ["set/a", "store/with a long name"])
+    user.run("aws", "s3", "sync", f"s3://{project.name}/top/set", tmp_path / "aws")
+    user.run("rclone", "copy", f"keel:{project.name}/top/set", tmp_path / "rclone")
+    assert read_tree(tmp_path / "aws") == read_tree(tmp_path / "rclone") == read_tree(folder)
 
 
 def test_s3_can_read_keels_history_and_cannot_erase_it(user, project):

@@ -45,14 +45,14 @@ fn attachment(name: &str, media_type: &str, body: impl Into<Body>) -> Response {
 /// Serves a version's bytes, or one range of them so that a browser can resume.
 pub async fn download(target: Target, request: HeaderMap) -> Result<Response> {
     let (version, _) = target.version().await?;
-    let content =
-        version.content.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, "that version is a delete"))?;
+    let file = target.project.open_followed(target.path(), version).await?;
+    let content = file.entry().version.as_ref().and_then(|it| it.content).expect("a delete cannot be opened");
     let tag: ETag = format!("\"{}\"", content.root).parse().expect("a quoted hash is an entity tag");
     let part = wanted_range(&request, &tag, content.size);
     let range = part.clone().unwrap_or(0..content.size);
 
     // If the download fails, the body ends in an error, and the browser sees a broken transfer.
-    let body = Body::from_stream(target.project.open_found(target.path(), version)?.stream(range.clone()));
+    let body = Body::from_stream(file.stream(range.clone()));
     let mut response =
         attachment(pages::name_of(target.path()), image_type(target.path()).unwrap_or(OPAQUE), body);
     // The length tells a browser that a download was cut short, and the tag lets it resume.

@@ -27,11 +27,18 @@ def test_a_search_finds_any_spelling_in_any_folder_and_says_where_it_did_not_loo
 def test_a_preview_shows_a_link_as_one_and_drops_no_byte(cluster, browser, project, tmp_path):
     (tmp_path / "byte.txt").write_bytes(b"\xe9")
     (tmp_path / "link").symlink_to("byte.txt")
+    (tmp_path / "dangling").symlink_to("none")
     cluster.keel("sync", tmp_path, f"keel://{project}")
     browser.refresh()
     browser.shows("Link", ".list .tag")
     browser.press("link")
     browser.shows("This is a link to byte.txt")
+    saved = browser.download(browser.find("#download").click)
+    assert saved.read_bytes() == b"\xe9"
+    browser.back()
+    browser.press("dangling")
+    browser.shows("which is no file of this project")
+    assert "Download" not in browser.text(".tools")
     browser.back()
     browser.press("byte.txt")
     browser.shows("There is no preview")

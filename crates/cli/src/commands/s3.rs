@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anstream::println;
 use anyhow::Result;
-use keel_s3::{AccessKey, Gateway, PublicFolder};
+use keel_s3::{AccessKey, Gateway, PublicFolder, Serving};
 use serde_json::json;
 
 use super::gateway::GatewayArgs;
@@ -31,6 +31,12 @@ pub struct Args {
     /// Serve Prometheus's metrics at /metrics on this address.
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<SocketAddr>,
+    /// The gateway's host name, if that has a dot and is not in its certificate. May be repeated.
+    #[arg(long = "host", value_name = "NAME", value_parser = host_name)]
+    hosts: Vec<String>,
+    /// Serve each link as an object that holds its target's path, as s3fs-fuse wants, and do not follow it.
+    #[arg(long)]
+    keep_links: bool,
     /// Serve only this project, folder or snapshot, to anyone, read-only. May be repeated.
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["at", "users"])]
     public: Vec<Address>,
@@ -41,6 +47,22 @@ pub struct Args {
     when: When,
     #[command(flatten)]
     gateway: GatewayArgs,
+}
+
+impl Args {
+    fn serving(&self) -> Serving {
+        Serving { at: self.when.at, hosts: self.hosts.clone(), keeps_links: self.keep_links }
+    }
+}
+
+fn host_name(text: &str) -> Result<String, &'static str> {
+    if !text.is_empty()
+        && text.chars().all(|letter| letter.is_ascii_alphanumeric() || "-._:".contains(letter))
+    {
+        Ok(text.into())
+    } else {
+        Err("give one name such as s3.lab.example, with no https:// and no wildcard")
+    }
 }
 
 pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
@@ -60,7 +82,8 @@ fn start_public(args: &Args, options: &Options) -> Result<Gateway> {
     let settings = args.gateway.prepare(args.listen, options, "alter what readers get")?;
     let folders =
         Vec::from_iter(args.public.iter().map(|address| (address.project.clone(), address.join("").path)));
-    let Some((gateway, served)) = Gateway::start_public(&options.profile()?, &folders, args.yes, &settings)?
+    let Some((gateway, served)) =
+        Gateway::start_public(&args.serving(), &options.profile()?, &folders, args.yes, &settings)?
     else {
         return exit::usage(
             "this would decrypt a private project's folder for anyone; add --yes to go ahead",
@@ -88,7 +111,7 @@ fn start(args: &Args, options: &Options) -> Result<Gateway> {
     let settings = args.gateway.prepare(args.listen, options, "read and alter files")?;
     let profile = options.profile()?;
     let others = args.gateway.other_profiles()?;
-    let gateway = Gateway::start_at(args.when.at, &profile, &others, &settings)?;
+    let gateway = Gateway::start_with(&args.serving(), &profile, &others, &settings)?;
     serve_metrics(args, &gateway)?;
     for (user, key) in [&profile].into_iter().chain(&others).zip(gateway.keys()) {
         if options.json {

@@ -1,6 +1,7 @@
 //! `keel s3`, asked by hand. The tests in `crates/s3/tests` use real S3 tools.
 
 mod history;
+mod links;
 mod memory;
 mod public;
 mod shared_ids;
@@ -1279,6 +1280,7 @@ fn a_delete_that_removes_no_object_removes_no_folder() {
         [gateway.attempt("DELETE /demo/d/a", 2), gateway.status("HEAD /demo/d/", &[], "")],
         [204, 200]
     );
+    shell.run("rm --erase-version 1 keel://demo/d/a");
     let enable = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
     assert_eq!(gateway.status("PUT /demo?versioning=", &[], enable), 200);
     for name in ["a", "never", "never"] {
@@ -1302,7 +1304,7 @@ fn a_link_that_is_copied_in_parts_stays_its_authors() {
     let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));
     owner.run(&format!("share demo {} --right write", guest.profile.key().public()));
     guest.script("mkdir theirs; ln -s ../../outside theirs/link; keel cp -r theirs keel://demo/theirs");
-    let gateway = Gateway::start(&owner, "");
+    let gateway = Gateway::start(&owner, "--keep-links");
     assert_eq!(
         gateway.copy_in_parts("demo/theirs/link", "demo/copy/link", &["x-amz-meta-mode:0120777"]),
         200
@@ -1325,9 +1327,7 @@ fn a_listing_goes_on_after_a_key_that_looks_like_a_marker() {
     assert_eq!([first, second].map(|page| element(&page, "Key").unwrap()), [&name, "hello.txt"]);
 }
 
-// Known issue GW10a.
 #[test]
-#[should_panic(expected = "the listing went back")]
 fn a_listing_goes_on_after_a_key_that_looks_like_a_marker_and_is_sent_as_one() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
@@ -1343,6 +1343,11 @@ fn a_listing_goes_on_after_a_key_that_looks_like_a_marker_and_is_sent_as_one() {
     }));
     let page = gateway.ask(&format!("GET /demo.AT.s1?marker={marker}"), &[], "").1;
     assert_eq!(element(&page, "Key").unwrap(), "hello.txt", "the listing went back");
+    shell.script("echo | keel cp - keel://demo/b");
+    assert_eq!(
+        elements(&gateway.ask(&format!("GET /demo?marker={marker}"), &[], "").1, "Key"),
+        ["b", "hello.txt"]
+    );
 }
 
 #[test]

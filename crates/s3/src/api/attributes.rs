@@ -4,7 +4,7 @@ use s3s::dto::{self, GetObjectAttributesInput, GetObjectAttributesOutput, GetObj
 use s3s::dto::{ObjectAttributes, ObjectPart};
 use s3s::{S3Request, S3Response};
 
-use super::get::find;
+use super::get::describe;
 use super::render;
 use super::render::Reply;
 use crate::bucket::{Account, Labels};
@@ -22,7 +22,7 @@ pub async fn get_object_attributes(
     let S3Request { input, headers, .. } = request;
     let (size, after) = (render::page_size(input.max_parts)?, input.part_number_marker.unwrap_or_default());
     let found =
-        find(account.bucket(&input.bucket).await?, &input.key, input.version_id.as_deref(), None).await?;
+        describe(account.bucket(&input.bucket).await?, &input.key, input.version_id.as_deref()).await?;
     found.check_conditions(&headers)?;
     let labels = &found.object.labels;
     let mut reply = GetObjectAttributesOutput {

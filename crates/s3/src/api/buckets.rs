@@ -282,6 +282,9 @@ pub async fn put_bucket_versioning(
     let bucket = account.fresh_bucket(&request.input.bucket).await?;
     let attempt = account.attempt_on_bucket(bucket.name, &request.headers, &format!("{state:?}")).await?;
     if bucket.applied_in_removed(&bucket.key(""), attempt).await?.is_none() {
+        // An earlier attempt may have passed this check, and be on its way.
+        let hides_nothing = bucket.require_no_history_to_hide().await;
+        hides_nothing.map_err(|failure| if attempt.is_retry { failure.of_one_attempt() } else { failure })?;
         bucket.user.configure_once(bucket.project, Setting::Versioning(state), attempt.token).await?;
     }
     let stands = async { Ok(bucket.user.versioning_at(&bucket.key(""), Recency::Fresh).await? == state) };

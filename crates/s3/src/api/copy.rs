@@ -55,7 +55,7 @@ pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>)
             Underway::note(&extensions, source.content.size);
             let _share = account.budget.for_upload(Some(source.content.size)).await;
             let labels = labels_of_copy(account, &input, &headers, &source, is_onto_itself).await?;
-            let staged = bucket.user.stage_copy(&source.key, source.content, &key).await?;
+            let staged = bucket.user.stage_copy(source.holder().0, source.content, &key).await?;
             own = Some((labels.clone(), source.id));
             let change = Change::Save { staged, labels, completes: None };
             if source.key != key || is_earlier {
@@ -144,7 +144,7 @@ pub async fn upload_part_copy(
         let ranges = [(source.content, range.clone())];
         let ((md5, checksum), staged) = tokio::try_join!(
             digests(account, &source, range, upload.plan.algorithm),
-            bucket.user.stage_joined(&source.key, &ranges, &key)
+            bucket.user.stage_joined(source.holder().0, &ranges, &key)
         )?;
         let mut labels = Labels::default().with_digests(&hex::encode(md5), checksum.as_ref());
         if source.key == key && !is_of_a_version && !is_earlier {
@@ -223,6 +223,6 @@ async fn digests(
 ) -> Result<([u8; 16], Option<Checksum>), Error> {
     let mut hasher = Hasher::new(wanted);
     let sink = InspectWriter::new(tokio::io::sink(), |bytes| hasher.update(bytes));
-    account.user.download(&source.key, source.content, range, sink).await?;
+    account.user.download(source.holder().0, source.content, range, sink).await?;
     Ok(hasher.finish())
 }

@@ -5,6 +5,7 @@ use std::ops;
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG, EXPIRES, IF_RANGE, LAST_MODIFIED};
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use keel::raw::Links;
 use keel_client::{Pick, WHOLE};
 use keel_http::FREE_BYTES;
 use keel_proof::content::{CHUNK_BYTES, Content};
@@ -17,7 +18,7 @@ use super::multipart::part_number;
 use super::render;
 use super::render::Reply;
 use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId};
-use crate::bucket::{LOST_ETAG, Labels};
+use crate::bucket::{LOST_ETAG, Labels, is_link};
 use crate::failure::{Failure, Result, fail};
 
 /// A version of an object that is not a delete marker.
@@ -29,6 +30,8 @@ pub struct Found {
     pub id: Option<VersionId>,
     /// The file's latest version, when this one was found.
     pub latest: Version,
+    /// For a link, the file that it leads to. `object` and `content` are then that file's.
+    target: Option<(Key, Version)>,
     /// The requested bytes, if the same read returned them.
     bytes: Option<Bytes>,
 }
@@ -63,7 +66,8 @@ pub async fn get_object(account: &Account, request: S3Request<GetObjectInput>) -
         part: input.part_number,
     };
     let (range, headers) = read.prepare_reply(&found)?;
-    let Found { key, content, bytes, .. } = found;
+    let key = found.holder().0.clone();
+    let Found { content, bytes, .. } = found;
     let at_hand = bytes
         .filter(|_| asked.start <= range.start && range.end <= asked.end)
         .map(|bytes| bytes.slice((range.start - asked.start) as usize..(range.end - asked.start) as usize));
@@ -77,10 +81,11 @@ pub async fn get_object(account: &Account, request: S3Request<GetObjectInput>) -
 pub async fn head_object(account: &Account, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
     let S3Request { input, headers, uri, .. } = &request;
     let bucket = account.bucket(&input.bucket).await?;
-    let mut found = find(bucket, &input.key, input.version_id.as_deref(), None).await?;
+    let mut found = describe(bucket, &input.key, input.version_id.as_deref()).await?;
+    let (key, latest) = found.holder();
     if input.version_id.is_none()
-        && bucket.user.doubts(&found.key, &found.latest)
-        && !account.lost_among(bucket, vec![((), found.key.clone(), found.latest.clone())]).await.is_empty()
+        && bucket.user.doubts(key, latest)
+        && !account.lost_among(bucket, vec![((), key.clone(), latest.clone())]).await.is_empty()
     {
         (found.object.labels, found.object.time) = (Labels::default().with_digests(LOST_ETAG, None), Time(0));
     }
@@ -101,13 +106,33 @@ pub async fn get_object_tagging(
 ) -> Reply<GetObjectTaggingOutput> {
     let input = request.input;
     let found =
-        find(account.bucket(&input.bucket).await?, &input.key, input.version_id.as_deref(), None).await?;
+        describe(account.bucket(&input.bucket).await?, &input.key, input.version_id.as_deref()).await?;
     Ok(S3Response::new(GetObjectTaggingOutput { tag_set: Vec::new(), version_id: render::id(found.id) }))
+}
+
+/// As [`find`], for a request that reads no bytes. A link that leads to no file is described as it is listed.
+pub async fn describe(bucket: Bucket<'_>, path: &str, id: Option<&str>) -> Result<Found> {
+    let mut found = find_saved(bucket, path, id, None).await?;
+    match found.follow(bucket, id).await {
+        Err(failure) if !failure.is_of_a_link() => Err(failure),
+        _ => Ok(found),
+    }
 }
 
 /// Finds the version with this id, or else the current version. `bytes` is a range to fetch in the same round
 /// trip.
 pub async fn find(
+    bucket: Bucket<'_>,
+    path: &str,
+    id: Option<&str>,
+    bytes: Option<ops::Range<u64>>,
+) -> Result<Found> {
+    let mut found = find_saved(bucket, path, id, bytes).await?;
+    found.follow(bucket, id).await?;
+    Ok(found)
+}
+
+async fn find_saved(
     bucket: Bucket<'_>,
     path: &str,
     id: Option<&str>,
@@ -122,6 +147,12 @@ pub async fn find(
         Some(_) => s3_error!(NoSuchVersion, "there is no such version"),
         None => s3_error!(NoSuchKey, "there is no such object"),
     };
+    if latest.as_ref().is_none_or(|latest| latest.content.is_none())
+        && id.is_none()
+        && let Some(links) = bucket.links()
+    {
+        Box::pin(links.after_reading(path).require_none_above(path)).await?;
+    }
     let latest = latest.ok_or_else(missing)?;
     let is_versioned =
         id.is_some() || latest.stack.versioning != Versioning::Never || latest.is_restoration();
@@ -146,10 +177,35 @@ pub async fn find(
         ));
     };
     let id = is_versioned.then_some(object.id);
-    Ok(Found { key, object, content, id, latest, bytes })
+    Ok(Found { key, object, content, id, latest, target: None, bytes })
 }
 
 impl Found {
+    /// The file that holds the content, and its latest version.
+    pub fn holder(&self) -> (&Key, &Version) {
+        self.target.as_ref().map_or((&self.key, &self.latest), |(key, latest)| (key, latest))
+    }
+
+    /// Makes a link stand for the file that it leads to. It then has no id, since a tool would ask for it by that.
+    async fn follow(&mut self, bucket: Bucket<'_>, asked_id: Option<&str>) -> Result<()> {
+        let path = &self.key.path;
+        let Some(links) = bucket.links().filter(|_| is_link(path, self.content.size, &self.object.labels.0))
+        else {
+            return Ok(());
+        };
+        if asked_id.is_some() {
+            return Err(Links::refuse_version(path).into());
+        }
+        let target = Box::pin(links.after_reading(path).file_behind(path)).await?;
+        let version = target.entry.version.expect("a link leads to a file");
+        self.content = version.content.expect("a file has content");
+        self.object = Object { time: target.since, ..Object::with_id(version.clone(), VersionId::Null) };
+        self.target = Some((bucket.key(&target.entry.path), version));
+        self.id = None;
+        self.bytes = None;
+        Ok(())
+    }
+
     pub fn etag(&self) -> String {
         self.object.labels.etag(self.content)
     }

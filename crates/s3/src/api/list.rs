@@ -1,19 +1,24 @@
 //! `ListObjects` and `ListObjectsV2`, which differ only in how they name the start of the next page.
 
-use keel_proof::{Listed, Time};
+use keel::raw::Links;
+use keel_client::{Pick, Recency};
+use keel_proof::limits::PATH_BYTES;
+use keel_proof::{Listed, Time, Version};
 use s3s::dto::{CommonPrefix, ListObjectsInput, ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output};
-use s3s::{S3Request, S3Response, dto};
+use s3s::{S3Request, dto};
 
 use super::render::Reply;
 use super::render::{self, Names};
 use super::resume::{Resume, decoded};
-use crate::bucket::{Account, Bucket, LOST_ETAG, Labels, Listing};
+use crate::bucket::{Account, Bucket, LOST_ETAG, Labels, Listing, is_link, path_of};
 use crate::failure::Result;
 
 struct ListRequest<'a> {
     prefix: &'a str,
     delimiter: Option<&'a str>,
     from: Resume,
+    /// The whole of a `Marker`. Whatever it says besides, only later names are listed.
+    marker: &'a str,
     size: usize,
     names: Names,
     owners: bool,
@@ -23,34 +28,60 @@ struct ListRequest<'a> {
 struct Page {
     objects: Vec<dto::Object>,
     folders: Vec<CommonPrefix>,
-    /// Set if more names follow.
-    next: Option<Resume>,
+    /// If more names follow, where the listing goes on, and the first of them.
+    next: Option<(Resume, String)>,
+}
+
+struct File {
+    name: String,
+    /// For a link, the path of the file that it leads to. `version` is then that file's.
+    holder: Option<String>,
+    version: Version,
+    time: Time,
 }
 
 pub async fn list_objects(
     account: &Account,
     request: S3Request<ListObjectsInput>,
 ) -> Reply<ListObjectsOutput> {
-    let input = request.input;
-    let (bucket, marker) =
-        (account.bucket(&input.bucket).await?, input.marker.as_deref().unwrap_or_default());
+    let marker = request.input.marker.as_deref().unwrap_or_default();
+    let marker = decoded(marker, Resume::has_a_moment).into_owned();
+    list_objects_after(account, request.input, &marker, &marker).await
+}
+
+/// Lists the names after `marker`. `place` is what it says besides, in the form that [`Resume::marker`] gives.
+pub async fn list_objects_after(
+    account: &Account,
+    input: ListObjectsInput,
+    marker: &str,
+    place: &str,
+) -> Reply<ListObjectsOutput> {
+    let bucket = account.bucket(&input.bucket).await?;
+    let mut from = Resume::of_marker(bucket.project, place);
+    // A tool may send its last key. If that only looks like a marker, the moment in it is of no listing of this tool's.
+    if from.fixed.is_some() && marker.len() <= PATH_BYTES && marker.starts_with(account.folder()) {
+        let named =
+            bucket.user.stat_stored(&bucket.key(marker), Pick::Latest, Recency::NEVER_BACKWARD).await?;
+        from.fixed.take_if(|_| named.is_some());
+    }
     let list = ListRequest {
         prefix: input.prefix.as_deref().unwrap_or_default(),
         delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
-        from: Resume::of_marker(bucket.project, &decoded(marker, Resume::has_a_moment)),
+        from,
+        marker,
         size: render::page_size(input.max_keys)?,
         names: Names::new(input.encoding_type.as_ref())?,
         owners: true,
     };
     let page = list.page(account, bucket).await?;
-    Ok(S3Response::new(ListObjectsOutput {
+    Ok(list.names.reply(ListObjectsOutput {
         // S3 does not encode the prefix in this reply, and SDKs rely on that.
         prefix: Some(list.prefix.to_owned()),
         delimiter: list.names.of_some(list.delimiter),
-        marker: Some(list.names.of(marker)),
+        marker: Some(list.names.of(input.marker.as_deref().unwrap_or_default())),
         max_keys: Some(list.size as i32),
         is_truncated: Some(page.next.is_some()),
-        next_marker: page.next.map(|next| list.names.of(&next.marker(bucket.project))),
+        next_marker: page.next.map(|(last, next)| list.names.of(&last.marker_before(bucket.project, &next))),
         contents: Some(page.objects),
         common_prefixes: Some(page.folders),
         name: Some(input.bucket),
@@ -73,19 +104,20 @@ pub async fn list_objects_v2(
         prefix: input.prefix.as_deref().unwrap_or_default(),
         delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
         from,
+        marker: "",
         size: render::page_size(input.max_keys)?,
         names: Names::new(input.encoding_type.as_ref())?,
         owners: input.fetch_owner == Some(true),
     };
     let page = list.page(account, bucket).await?;
-    Ok(S3Response::new(ListObjectsV2Output {
+    Ok(list.names.reply(ListObjectsV2Output {
         prefix: Some(list.names.of(list.prefix)),
         delimiter: list.names.of_some(list.delimiter),
         start_after: list.names.of_some(input.start_after.as_deref()),
         max_keys: Some(list.size as i32),
         key_count: Some((page.objects.len() + page.folders.len()) as i32),
         is_truncated: Some(page.next.is_some()),
-        next_continuation_token: page.next.map(|next| next.token(bucket.project)),
+        next_continuation_token: page.next.map(|(last, _)| last.token(bucket.project)),
         contents: Some(page.objects),
         common_prefixes: Some(page.folders),
         name: Some(input.bucket),
@@ -107,7 +139,7 @@ impl ListRequest<'_> {
             return self.page_of(account, bucket).await;
         };
         let above = &folder[..folder.len() - below.len()];
-        let is_shown = self.size > 0 && above > self.from.after.as_str();
+        let is_shown = self.size > 0 && above > self.from.after.as_str().max(self.marker);
         Ok(Page { folders: Vec::from_iter(is_shown.then(|| self.names.folder(above))), ..Page::default() })
     }
 
@@ -116,40 +148,35 @@ impl ListRequest<'_> {
             Listing::within(bucket, bucket.key(self.prefix), &self.from.after, account.folder());
         listing.resume(self.from.fixed.clone());
         (listing.delimiter, listing.wanted) = (self.delimiter, self.size as u32 + 1);
-        let (mut page, mut last, mut doubted) = (Page::default(), None, Vec::new());
+        let (mut page, mut files, mut last) = (Page::default(), Vec::new(), None);
         while let Some(item) = listing.next_shown().await? {
-            if page.objects.len() + page.folders.len() == self.size {
-                page.next = last;
+            if path_of(&item) <= self.marker {
+                continue;
+            }
+            if files.len() + page.folders.len() == self.size {
+                page.next = last.map(|last| (last, path_of(&item).to_owned()));
                 break;
             }
             bucket.keel.note_listing(bucket.project, std::slice::from_ref(&item));
-            let after = match item {
-                Listed::Folder { path } => {
-                    page.folders.push(self.names.folder(&path));
-                    path
-                }
-                Listed::File { path, version } => {
-                    let key = bucket.key(&path);
-                    if bucket.user.doubts(&key, &version) {
-                        doubted.push((page.objects.len(), key, version.clone()));
-                    }
-                    let (time, labels) = (version.original_time(), Labels(version.metadata));
-                    let checksum = labels.checksum();
-                    page.objects.extend(version.content.map(|content| dto::Object {
-                        key: Some(self.names.of(&path)),
-                        size: Some(content.size as i64),
-                        last_modified: render::time_in_seconds(time),
-                        checksum_algorithm: render::algorithms(checksum.as_ref()),
-                        checksum_type: render::checksum_type(checksum.as_ref()),
-                        owner: self.owners.then(|| render::owner(version.author)).flatten(),
-                        e_tag: render::etag(labels.etag(content)),
-                        storage_class: render::standard(),
-                        ..Default::default()
-                    }));
-                    path
-                }
-            };
-            last = Some(Resume { after, fixed: listing.fixed.clone() });
+            last = Some(Resume { after: path_of(&item).to_owned(), fixed: listing.fixed.clone() });
+            match item {
+                Listed::Folder { path } => page.folders.push(self.names.folder(&path)),
+                Listed::File { path, version } => files.push(File::of(path, version)),
+            }
+        }
+        if let Some(links) = &listing.links {
+            if files.is_empty() && page.folders.is_empty() {
+                Box::pin(links.require_none_above(self.prefix)).await?;
+            }
+            follow(links, &mut files).await?;
+        }
+        let mut doubted = Vec::new();
+        for file in files {
+            let key = bucket.key(file.holder.as_ref().unwrap_or(&file.name));
+            if bucket.user.doubts(&key, &file.version) {
+                doubted.push((page.objects.len(), key, file.version.clone()));
+            }
+            page.objects.extend(self.object(file));
         }
         for lost in account.lost_among(bucket, doubted).await {
             let object = &mut page.objects[lost];
@@ -157,4 +184,44 @@ impl ListRequest<'_> {
         }
         Ok(page)
     }
+
+    fn object(&self, File { name, version, time, .. }: File) -> Option<dto::Object> {
+        let content = version.content?;
+        let labels = Labels(version.metadata);
+        let checksum = labels.checksum();
+        Some(dto::Object {
+            key: Some(self.names.of(&name)),
+            size: Some(content.size as i64),
+            last_modified: render::time_in_seconds(time),
+            checksum_algorithm: render::algorithms(checksum.as_ref()),
+            checksum_type: render::checksum_type(checksum.as_ref()),
+            owner: self.owners.then(|| render::owner(version.author)).flatten(),
+            e_tag: render::etag(labels.etag(content)),
+            storage_class: render::standard(),
+            ..Default::default()
+        })
+    }
+}
+
+impl File {
+    fn of(name: String, version: Version) -> Self {
+        Self { name, holder: None, time: version.original_time(), version }
+    }
+}
+
+/// Shows each link as the file that it leads to. One that leads to none stays as it is, and its read fails.
+async fn follow(links: &Links, files: &mut [File]) -> Result<()> {
+    let is_to_follow = |file: &&mut File| is_link(&file.name, file.version.size(), &file.version.metadata);
+    let files = Vec::from_iter(files.iter_mut().filter(is_to_follow));
+    let listed = Vec::from_iter(files.iter().map(|link| (link.name.clone(), link.version.clone())));
+    for (link, target) in files.into_iter().zip(links.targets(listed).await?) {
+        if let Some(target) = target
+            && let Some(version) = target.entry.version
+        {
+            link.holder = Some(target.entry.path);
+            link.version = version;
+            link.time = target.since;
+        }
+    }
+    Ok(())
 }

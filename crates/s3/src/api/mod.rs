@@ -34,7 +34,7 @@ pub use copy::Underway;
 use named::NamedBuckets;
 pub use public::PublicApi;
 pub use render::escaped;
-pub use xml::{XmlBody, escape_returns};
+pub use xml::{XmlBody, escape_controls};
 
 /// The accounts, by their access key's id.
 #[derive(Clone)]

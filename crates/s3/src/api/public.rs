@@ -140,22 +140,25 @@ impl S3 for PublicApi {
 
     async fn list_objects(
         &self,
-        mut request: S3Request<ListObjectsInput>,
+        request: S3Request<ListObjectsInput>,
     ) -> S3Result<S3Response<ListObjectsOutput>> {
         let ListObjectsInput { bucket, prefix, marker, encoding_type, .. } = request.input.clone();
         let mut seal = self.seals.for_listing(&bucket, prefix.as_deref());
         let is_more_than_a_name =
             |marker: &str| Resume::has_a_moment(marker) || Seals::ending(marker).is_some();
-        let meant = marker.as_deref().map(|marker| decoded(marker, is_more_than_a_name));
-        if let Some(marker) = meant.as_deref().filter(|marker| is_more_than_a_name(marker)) {
-            request.input.marker = Some(seal.open(Seals::ending(marker).unwrap_or_default())?);
+        let mut meant = decoded(marker.as_deref().unwrap_or_default(), is_more_than_a_name).into_owned();
+        let mut place = meant.clone();
+        if is_more_than_a_name(&meant) {
+            let ending = Seals::ending(&meant).unwrap_or_default();
+            place = seal.open(ending)?;
+            // The seal reads the same when the name before it comes back still encoded.
+            let as_made = Resume::of_marker(ProjectId::CATALOG, &place).after + ending;
+            meant = decoded(&meant, |marker| marker == as_made).into_owned();
         }
-        let mut reply =
-            self.read(&bucket, |account| async move { list::list_objects(&account, request).await }).await?;
+        let list =
+            |account| async move { list::list_objects_after(&account, request.input, &meant, &place).await };
+        let mut reply = self.read(&bucket, list).await?;
         let (output, is_escaped) = (&mut reply.output, encoding_type.is_some());
-        // ⚠ The reply would otherwise repeat the marker as it was opened.
-        let sent = marker.unwrap_or_default();
-        output.marker = Some(if is_escaped { render::escaped(&sent) } else { sent });
         if let Some(next) = &mut output.next_marker {
             let unescaped = percent_encoding::percent_decode_str(next).decode_utf8_lossy();
             let plain = if is_escaped { &*unescaped } else { &**next };

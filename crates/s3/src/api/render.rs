@@ -4,8 +4,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use keel_proof::{PublicKey, Time};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use s3s::S3Response;
 use s3s::dto::{ChecksumAlgorithm, ChecksumType, CommonPrefix, ETag, EncodingType, Owner, Timestamp};
 
+use super::xml::RawNames;
 use crate::bucket::VersionId;
 use crate::checksum::{Algorithm, Checksum};
 use crate::failure::{Result, fail};
@@ -38,6 +40,15 @@ impl Names {
 
     pub fn of_some(self, name: Option<&str>) -> Option<String> {
         name.map(|name| self.of(name))
+    }
+
+    /// The reply of a listing whose names are written in this way.
+    pub fn reply<T>(self, listing: T) -> S3Response<T> {
+        let mut reply = S3Response::new(listing);
+        if !self.escaped {
+            reply.extensions.insert(RawNames);
+        }
+        reply
     }
 
     pub fn folder(self, path: &str) -> CommonPrefix {
@@ -103,4 +114,4 @@ pub fn standard<Class: From<String>>() -> Option<Class> {
 }
 
 /// What an operation returns.
-pub type Reply<T> = Result<s3s::S3Response<T>>;
+pub type Reply<T> = Result<S3Response<T>>;

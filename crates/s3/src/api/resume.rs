@@ -36,7 +36,20 @@ impl Resume {
         }
     }
 
-    /// The `NextMarker` of `ListObjects`, which tools send back as it is.
+    /// The `NextMarker` of `ListObjects`, which tools send back as it is. Whatever follows its name, it sorts before
+    /// `next`. So a marker means the same place as a key with its text would, and nobody need tell the two apart.
+    pub fn marker_before(mut self, project: ProjectId, next: &str) -> String {
+        if let Some(parting) = next.strip_prefix(&self.after).and_then(|rest| rest.chars().next()) {
+            // XML can hold no lower character than a tab.
+            let Some(lower) = ['!', '\t'].into_iter().find(|lower| *lower < parting) else {
+                return self.after;
+            };
+            self.after.push(lower);
+        }
+        self.marker(project)
+    }
+
+    /// The name, and the state if it needs one.
     pub fn marker(&self, project: ProjectId) -> String {
         let fixed = self.fixed.as_ref().filter(|(_, range)| range.contains(&Key::new(project, &self.after)));
         let state = match fixed {

@@ -96,7 +96,7 @@ pub async fn list_multipart_uploads(
         }
     }
     let last = Some(&last).filter(|_| is_truncated && size > 0);
-    Ok(S3Response::new(ListMultipartUploadsOutput {
+    Ok(names.reply(ListMultipartUploadsOutput {
         uploads: Some(uploads),
         common_prefixes: Some(folders),
         is_truncated: Some(last.is_some()),

@@ -2,10 +2,10 @@
 
 use keel_client::{Pick, Recency};
 use keel_proof::{Key, Listed, Version};
+use s3s::S3Request;
 use s3s::dto::{
     CommonPrefix, DeleteMarkerEntry, ListObjectVersionsInput, ListObjectVersionsOutput, ObjectVersion,
 };
-use s3s::{S3Request, S3Response};
 
 use super::render::Reply;
 use super::render::{self, Names};
@@ -58,7 +58,7 @@ pub async fn list_object_versions(
     }
 
     let next = page.last.filter(|_| page.is_truncated);
-    Ok(S3Response::new(ListObjectVersionsOutput {
+    Ok(names.reply(ListObjectVersionsOutput {
         prefix: Some(names.of(prefix)),
         delimiter: names.of_some(delimiter),
         key_marker: Some(names.of(after)),
@@ -90,7 +90,8 @@ impl Page {
         latest: Version,
         after: Option<VersionId>,
     ) -> Result<()> {
-        let mut stack = bucket.stack(key, &latest, after).for_listing(self.shows_history);
+        let stack = bucket.stack(key, &latest, after);
+        let mut stack = if self.shows_history { stack.for_history() } else { stack.for_listing() };
         while let Some(object) = stack.next().await?
             && self.take_room(&key.path, Some(object.id))
         {

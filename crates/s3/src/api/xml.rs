@@ -15,7 +15,7 @@ use s3s::dto::StreamingBlob;
 use s3s::xml::{DeError, DeResult, Deserializer};
 use s3s::{HttpRequest, HttpResponse, S3Request};
 
-use super::Decoded;
+use super::{Decoded, escaped};
 use crate::checksum::{Algorithm, Hasher};
 use crate::failure::{Result, fail};
 
@@ -43,6 +43,10 @@ pub struct XmlBody {
 /// Marks a reply whose body is an object's bytes. Every other body is XML.
 #[derive(Clone, Copy)]
 pub struct ObjectBody;
+
+/// Marks a listing whose names are not escaped. It is better unreadable than with a name that no object has.
+#[derive(Clone, Copy)]
+pub struct RawNames;
 
 impl XmlBody {
     /// Whether a body of this request is an object's or a part's, if it is read at all.
@@ -137,10 +141,29 @@ fn find_unknown(xml: &mut Deserializer<'_>, parent: &[u8], unknown: &mut Option<
     })
 }
 
-/// Escapes each carriage return in a reply's XML.
-pub fn escape_returns(response: &mut HttpResponse) {
+/// Escapes each carriage return in a reply's XML, and percent-encodes what XML cannot hold at all. Outside a listing, that
+/// is only in a message or in a name that the request had. An SDK takes a reply that it cannot parse for a failure.
+pub fn escape_controls(response: &mut HttpResponse) {
     let is_xml = response.extensions().get::<ObjectBody>().is_none();
-    if let Some(xml) = response.body().bytes().filter(|xml| is_xml && xml.contains(&b'\r')) {
-        *response.body_mut() = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
+    let has_raw_names = response.extensions().get::<RawNames>().is_some();
+    let Some(xml) = response.body().bytes().filter(|_| is_xml) else { return };
+    let xml = String::from_utf8_lossy(&xml);
+    if !xml.contains(|letter| letter == '\r' || is_forbidden(letter)) {
+        return;
     }
+    let mut mended = String::new();
+    for letter in xml.chars() {
+        if letter == '\r' {
+            mended.push_str("&#13;");
+        } else if is_forbidden(letter) && !has_raw_names {
+            mended.push_str(&escaped(&letter.to_string()));
+        } else {
+            mended.push(letter);
+        }
+    }
+    *response.body_mut() = mended.into();
+}
+
+fn is_forbidden(letter: char) -> bool {
+    matches!(letter, '\0'..='\u{8}' | '\u{b}' | '\u{c}' | '\u{e}'..='\u{1f}' | '\u{fffe}' | '\u{ffff}')
 }

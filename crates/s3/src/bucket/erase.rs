@@ -50,7 +50,7 @@ impl Bucket<'_> {
         Ok(match object {
             Some(object) if object.number == latest.original_number() => {
                 // A tool that deletes all that is listed must not bring back a version that it never saw.
-                let below = self.stack(key, &latest, Some(id)).for_listing(false).next().await?;
+                let below = self.stack(key, &latest, Some(id)).for_listing().next().await?;
                 Action::RollBack { latest: latest.number, to: below.map_or(NONE, |below| below.number) }
             }
             object => Action::Erase(object.map_or(NONE, |object| object.number)),

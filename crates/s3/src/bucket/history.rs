@@ -5,7 +5,7 @@
 //! By its number a version can only be read, since tools that tidy up delete every version that they see.
 //! A bucket that S3 made has no history, as in S3.
 
-use keel_client::{Pick, Recency};
+use keel_client::{Error, Pick, Recency};
 use keel_proof::catalog::{Record, project_key, token_of_claim};
 use keel_proof::{Key, Version, Versioning};
 
@@ -21,6 +21,23 @@ impl Bucket<'_> {
         let versioning = async { Ok(self.user.versioning_at(key, self.recency).await?) };
         let (is_made_by_s3, versioning) = tokio::try_join!(self.is_made_by_s3(), versioning)?;
         Ok(versioning == Versioning::Never && !is_made_by_s3)
+    }
+
+    /// Fails if setting S3's versioning would take old versions out of the listing, as S3's rules then demand.
+    pub async fn require_no_history_to_hide(&self) -> Result<()> {
+        if !self.shows_history(&self.key("")).await? {
+            return Ok(());
+        }
+        let ledgers = self.user.ledgers(self.project, Recency::Fresh).await?;
+        let old: u64 = ledgers.iter().map(|it| it.old_versions + it.snapshots.pinned_versions).sum();
+        if old > 0 {
+            fail!(
+                InvalidBucketState,
+                "Keel already keeps this project's versions, and S3 can list and read them. Setting versioning would \
+                 hide the {old} that have been replaced so far; if a tool needs it set, copy the files to a new project"
+            );
+        }
+        Ok(())
     }
 
     async fn is_made_by_s3(&self) -> Result<bool> {
@@ -53,6 +70,10 @@ impl Bucket<'_> {
         {
             return Ok(None);
         }
-        Ok(self.kept(key, number).await?.map(|version| Object::with_id(version, id)))
+        match self.user.stat(key, Pick::Version(number), Recency::NEVER_BACKWARD).await {
+            // A tool would take 404 for a file that was absent then.
+            Err(Error::Gone(_)) => Err(Error::NotKept(key.path.clone()).into()),
+            version => Ok(version?.value.map(|version| Object::with_id(version, id))),
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use keel::raw::Links;
 use keel_client::{Error, LEASE_SECONDS, Lister, is_lease};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::state::Moment;
@@ -26,6 +27,8 @@ pub struct Listing<'a> {
     /// The moment of the item that was returned last, and the range of its ring.
     pub fixed: Option<(Moment, KeyRange)>,
     is_resumed: bool,
+    /// Follows links at the moments of the pages that have been read.
+    pub links: Option<Links>,
 }
 
 impl<'a> Listing<'a> {
@@ -46,6 +49,7 @@ impl<'a> Listing<'a> {
             page: VecDeque::new(),
             fixed: None,
             is_resumed: false,
+            links: bucket.links(),
         }
     }
 
@@ -104,6 +108,9 @@ impl<'a> Listing<'a> {
                 items => items?,
             };
             let Some(items) = items else { break };
+            if let Some(links) = &mut self.links {
+                links.note(&self.lister);
+            }
             let within = items.into_iter().filter(|item| !self.is_past_the_folder(path_of(item)));
             self.page = within.filter(|item| path_of(item) > self.after).collect();
         }
@@ -115,6 +122,6 @@ impl<'a> Listing<'a> {
     }
 }
 
-fn path_of((Listed::File { path, .. } | Listed::Folder { path }): &Listed) -> &str {
+pub fn path_of((Listed::File { path, .. } | Listed::Folder { path }): &Listed) -> &str {
     path
 }

@@ -20,16 +20,17 @@ mod write;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use keel::raw::Handle;
-use keel_client::{Recency, User, name_at};
+use keel::raw::{Handle, Links};
+use keel_client::{Attributes, Kind, Recency, User, name_at};
 use keel_http::Budget;
-use keel_proof::{Key, ProjectId, Time};
+use keel_proof::{Key, Metadata, ProjectId, Time};
 
 use crate::failure::{Result, fail};
+use crate::serving::Serving;
 pub use attempt::Attempt;
 pub use conditions::{Conditions, Verdict};
 pub use labels::{Labels, STANDARD_HEADERS};
-pub use listing::Listing;
+pub use listing::{Listing, path_of};
 pub use lost::LOST_ETAG;
 pub use stack::{Object, VersionId};
 pub use uploads::{Part, Plan};
@@ -44,6 +45,8 @@ pub struct Account {
     survivors: keel_client::Survivors,
     /// The time of `keel s3 --at`.
     pub at: Option<Time>,
+    /// See [`crate::Serving::keeps_links`].
+    keeps_links: bool,
     /// The one folder that a public gateway serves through this account.
     pub only: Option<Key>,
     /// The user who reads the earlier state that a request names. Each request has its own clone of the account, and names
@@ -66,6 +69,8 @@ pub struct Bucket<'a> {
     /// the age.
     pub recency: Recency,
     call: Option<&'a shared_ids::OpenCall>,
+    /// The folder within which links are followed, if they are.
+    links_top: Option<&'a str>,
 }
 
 impl Deref for Account {
@@ -77,13 +82,14 @@ impl Deref for Account {
 }
 
 impl Account {
-    pub fn new(keel: Handle, budget: Budget, at: Option<Time>, port: u16) -> Self {
+    pub fn new(keel: Handle, budget: Budget, serving: &Serving, port: u16) -> Self {
         Self {
             keel,
             budget,
             readers: Default::default(),
             survivors: Default::default(),
-            at,
+            at: serving.at,
+            keeps_links: serving.keeps_links,
             only: None,
             earlier: OnceLock::new(),
             port,
@@ -101,6 +107,10 @@ impl Account {
         self.only.as_ref().map_or("", |folder| &folder.path)
     }
 
+    fn links_top(&self) -> Option<&str> {
+        if self.keeps_links { None } else { Some(self.folder()) }
+    }
+
     /// The bucket of a request that only reads.
     pub async fn bucket<'a>(&'a self, name: &'a str) -> Result<Bucket<'a>> {
         self.bucket_of(&self.reader, name, self.recency).await
@@ -116,7 +126,15 @@ impl Account {
             fail!(NoSuchBucket, "another project has taken the name of the public one");
         }
         let user = if reader.earlier().is_some() { self.earlier.get_or_init(|| reader) } else { user };
-        Ok(Bucket { keel: &self.keel, user, project: project.id, name, recency, call: None })
+        Ok(Bucket {
+            keel: &self.keel,
+            user,
+            project: project.id,
+            name,
+            recency,
+            call: None,
+            links_top: self.links_top(),
+        })
     }
 
     /// Keel's name for a bucket. Most tools allow no `@` in one, so `.AT.` stands for it. No project's name has capitals.
@@ -136,6 +154,7 @@ impl Account {
             name,
             recency: Recency::Fresh,
             call: self.call.as_deref(),
+            links_top: self.links_top(),
         })
     }
 }
@@ -144,4 +163,14 @@ impl Bucket<'_> {
     pub fn key(&self, path: &str) -> Key {
         Key::new(self.project, path)
     }
+
+    /// `None` if the gateway follows no links.
+    pub fn links(&self) -> Option<Links> {
+        self.links_top.map(|top| Links::new(self.user, self.key(top), self.recency))
+    }
+}
+
+/// Whether an object is a link to be followed. What S3 saved is returned as it was saved, as in a backup of links.
+pub fn is_link(path: &str, size: u64, metadata: &Metadata) -> bool {
+    Attributes::of_labels(path, size, metadata).kind == Kind::Link && !labels::is_from_s3(metadata)
 }

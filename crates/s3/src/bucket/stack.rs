@@ -7,13 +7,14 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use keel_client::{Error, Pick, Recency};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Key, Listed, PublicKey, Time, Version, VersionNumber, Versioning};
 
-use super::{Bucket, Labels, Listing};
+use super::{Bucket, LOST_ETAG, Labels, Listing};
 use crate::failure::{Failure, Result, fail};
 
 /// The size of the first page of a history. It is small, since most requests need only the newest versions.
@@ -49,8 +50,10 @@ pub struct Stack<'a> {
     /// The next page has the versions below this number.
     reached: VersionNumber,
     page_size: u32,
-    /// Whether the versions that S3 would have dropped are shown too. See [`Bucket::shows_history`].
-    shows_history: bool,
+    /// The time of the file's latest version.
+    newest: Time,
+    /// In a listing of Keel's [history](Bucket::shows_history), the count of the oldest version that it has so far.
+    history_above: Option<u64>,
     /// In a listing, the count of the version that was current just before the oldest that it has so far.
     previous: Option<u64>,
 }
@@ -68,11 +71,27 @@ impl Object {
         is_shown.then(|| Self::with_id(version, VersionId::of(number, versioning)))
     }
 
-    pub(super) fn with_id(version: Version, id: VersionId) -> Self {
+    pub fn with_id(version: Version, id: VersionId) -> Self {
         let (number, time) = (version.original_number(), version.original_time());
         let origin = keel_client::origin_of(&version);
         let Version { author, content, metadata, .. } = version;
         Self { id, number, time, author, origin, content, labels: Labels::of_version(metadata) }
+    }
+
+    /// Stands for the versions after `below` that are not kept, and cannot be read. Nothing says when the first was saved.
+    /// So it is dated just after `below`, and a tool that reads at a time fails wherever rule N5 has no answer.
+    fn gap(below: Option<&Version>, newest: Time) -> Self {
+        let number = below.map_or(VersionNumber(1), |below| below.number.next());
+        Self {
+            id: VersionId::Number(number),
+            number,
+            time: below.map_or(Time(0), |below| newest.min(below.time + Duration::from_millis(1))),
+            author: PublicKey([0; 32]),
+            origin: None,
+            // Tools make an empty file without reading it.
+            content: Some(Content::of_chunk(b"?")),
+            labels: Labels::default().with_digests(LOST_ETAG, None),
+        }
     }
 
     /// The current version, if S3 shows any.
@@ -120,16 +139,35 @@ impl FromStr for VersionId {
 impl Stack<'_> {
     /// A listing has a version that only a snapshot keeps only if it has the very next one too. A tool that reads at a
     /// time would otherwise take it for those that have expired above it.
-    pub fn for_listing(self, shows_history: bool) -> Self {
-        Self { shows_history, previous: Some(self.reached.count().saturating_sub(1)), ..self }
+    pub fn for_listing(self) -> Self {
+        Self { previous: Some(self.reached.count().saturating_sub(1)), ..self }
+    }
+
+    /// Shows every version that Keel keeps, and an unreadable one in each gap.
+    pub fn for_history(self) -> Self {
+        Self { history_above: Some(self.reached.count()), ..self }
+    }
+
+    async fn next_in_history(&mut self, above: u64) -> Result<Option<Object>> {
+        let version = self.next_version().await?;
+        let count = version.as_ref().map_or(0, |version| version.number.count());
+        if count + 1 < above {
+            let gap = Object::gap(version.as_ref(), self.newest);
+            self.history_above = Some(count + 1);
+            version.into_iter().for_each(|version| self.page.push_front(version));
+            return Ok(Some(gap));
+        }
+        self.history_above = Some(count);
+        let Some(version) = version else { return Ok(None) };
+        let id = VersionId::Number(version.number);
+        Ok(Some(Object::with_id(version, id)))
     }
 
     pub async fn next(&mut self) -> Result<Option<Object>> {
+        if let Some(above) = self.history_above {
+            return self.next_in_history(above).await;
+        }
         while let Some(version) = self.next_version().await? {
-            if self.shows_history {
-                let id = VersionId::Number(version.number);
-                return Ok(Some(Object::with_id(version, id)));
-            }
             if version.stack.versioning == Versioning::Never {
                 // Every older version was a null version too, and has been replaced, so the iteration ends here.
                 (self.page, self.reached) = Default::default();
@@ -180,7 +218,8 @@ impl<'a> Bucket<'a> {
             page: top.into_iter().collect(),
             reached,
             page_size: FIRST_PAGE,
-            shows_history: false,
+            newest: latest.time,
+            history_above: None,
             previous: None,
         }
     }

@@ -4,6 +4,7 @@ mod chunked_xml;
 mod detour;
 mod early;
 mod errors;
+mod hosts;
 mod keys;
 mod length;
 mod long_copy;
@@ -25,18 +26,19 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use keel_client::{Error, Profile};
 use keel_http::{Listener, Options};
-use keel_proof::Time;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::header::{X_AMZ_CONTENT_SHA256, X_AMZ_COPY_SOURCE};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
 use tokio::runtime::{Handle, Runtime};
 
-use crate::api::{Api, ChunkLimit, Underway, XmlBody, escape_returns};
+use crate::api::{Api, ChunkLimit, Underway, XmlBody, escape_controls};
 use crate::bucket::{Account, Attempt};
 use crate::failure::Failure;
+use crate::serving::Serving;
 use chunked_xml::ChunkedXml;
 use early::EarlyCheck;
+use hosts::Hosts;
 pub use keys::AccessKey;
 pub use keys::REGION;
 use observe::{Observer, Visit};
@@ -57,12 +59,12 @@ pub struct Gateway {
 impl Gateway {
     /// Serves the user of `profile`, from that profile's site, and the users of the `others`.
     pub fn start(profile: &Profile, others: &[Profile], options: &Options) -> Result<Self, Error> {
-        Self::start_at(None, profile, others, options)
+        Self::start_with(&Serving::default(), profile, others, options)
     }
 
-    /// As [`Self::start`]. With a time, every bucket is served as it was then, and nothing can be changed.
-    pub fn start_at(
-        at: Option<Time>,
+    /// As [`Self::start`], with other than the default of what is served.
+    pub fn start_with(
+        serving: &Serving,
         profile: &Profile,
         others: &[Profile],
         options: &Options,
@@ -74,7 +76,7 @@ impl Gateway {
         client.act_as_gateway();
         for (keel, budget) in users {
             let key = AccessKey::of(&keel.profile)?;
-            accounts.push((key.id.clone(), Account::new(keel, budget, at, listener.port())));
+            accounts.push((key.id.clone(), Account::new(keel, budget, serving, listener.port())));
             gateway.keys.push(key);
         }
 
@@ -94,8 +96,10 @@ impl Gateway {
         let (service, early) = (service.build(), EarlyCheck::new(&gateway.keys, api, of_strangers));
         let chunked = ChunkedXml::new(&gateway.keys);
         let observer = Arc::clone(&gateway.observer);
-        let answer =
-            move |request| answer(service.clone(), early.clone(), chunked.clone(), observer.clone(), request);
+        let hosts = Hosts::new(&serving.hosts, options.tls.as_ref())?;
+        let answer = move |request| {
+            answer(service.clone(), hosts.clone(), early.clone(), chunked.clone(), observer.clone(), request)
+        };
         runtime.spawn(listener.serve(service_fn(answer)));
         runtime.spawn(async move { client.warm(&[]).await });
         Ok(gateway)
@@ -185,6 +189,7 @@ impl Drop for Gateway {
 
 async fn answer(
     service: S3Service,
+    hosts: Hosts,
     early: EarlyCheck,
     chunked: ChunkedXml,
     observer: Arc<Observer>,
@@ -192,7 +197,7 @@ async fn answer(
 ) -> Result<HttpResponse, Infallible> {
     let visit = Visit::begin(&mut request);
     let (quirks, resource) = (Quirks::of(&request), request.uri().path().to_owned());
-    let response = match admit(request.map(Body::from), &early).await {
+    let response = match admit(request.map(Body::from), &hosts, &early).await {
         Ok(mut request) if request.headers().contains_key(X_AMZ_COPY_SOURCE) => {
             let underway = Underway::default();
             request.extensions_mut().insert(underway.clone());
@@ -204,7 +209,7 @@ async fn answer(
     };
     let mut response = response.unwrap_or_else(internal_error);
     quirks.mend(&mut response);
-    escape_returns(&mut response);
+    escape_controls(&mut response);
     errors::complete(&mut response, &resource);
     observer.end(visit, &response);
     Ok(response)
@@ -244,7 +249,8 @@ async fn call(service: S3Service, chunked: &ChunkedXml, request: HttpRequest) ->
     error.to_http_response().ok()
 }
 
-async fn admit(request: HttpRequest, early: &EarlyCheck) -> S3Result<HttpRequest> {
+async fn admit(request: HttpRequest, hosts: &Hosts, early: &EarlyCheck) -> S3Result<HttpRequest> {
+    hosts.check(&request)?;
     signed::check(request.method(), request.uri(), request.headers())?;
     Ok(ChunkLimit::watch(length::supply(request, early).await?))
 }

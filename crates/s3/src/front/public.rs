@@ -14,12 +14,14 @@ use keel_http::Options;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
 
+use super::hosts::Hosts;
 use super::observe::{Caller, Observer, Visit};
 use super::quirks::Quirks;
 use super::{Gateway, errors, internal_error, page, supported};
-use crate::api::{PublicApi, escape_returns};
+use crate::api::{PublicApi, escape_controls};
 use crate::bucket::Account;
 use crate::failure::fail;
+use crate::serving::Serving;
 
 const PARAMETERS: &str = "continuation-token delimiter encoding-type fetch-owner list-type location marker max-keys \
                           partNumber prefix start-after x-id";
@@ -65,6 +67,7 @@ impl Gateway {
     /// is empty or ends in a slash. It blocks until it has found them all. It serves nothing, and returns `None`, if one is
     /// of a private project that it may not decrypt.
     pub fn start_public(
+        serving: &Serving,
         profile: &Profile,
         folders: &[(String, String)],
         may_decrypt: bool,
@@ -74,7 +77,7 @@ impl Gateway {
         let api = runtime.block_on(async {
             let (keel, budget) = options.connect(profile, &[])?.swap_remove(0);
             let (client, account) =
-                (keel.user.client().clone(), Account::new(keel, budget, None, listener.port()));
+                (keel.user.client().clone(), Account::new(keel, budget, serving, listener.port()));
             let api = account.remembering(PublicApi::new(&account, folders)).await;
             tokio::spawn(async move { client.warm(&[]).await });
             api
@@ -89,7 +92,9 @@ impl Gateway {
         let mut service = S3ServiceBuilder::new(api.clone());
         service.set_validation(supported::ProjectNames);
         let (service, observer) = (service.build(), Arc::clone(&gateway.observer));
-        let answer = move |request| answer(service.clone(), api.clone(), observer.clone(), request);
+        let hosts = Hosts::new(&serving.hosts, options.tls.as_ref())?;
+        let answer =
+            move |request| answer(service.clone(), hosts.clone(), api.clone(), observer.clone(), request);
         runtime.spawn(listener.serve(service_fn(answer)));
         Ok(Some((gateway, served)))
     }
@@ -97,6 +102,7 @@ impl Gateway {
 
 async fn answer(
     service: S3Service,
+    hosts: Hosts,
     api: PublicApi,
     observer: Arc<Observer>,
     mut request: Request<Incoming>,
@@ -108,6 +114,8 @@ async fn answer(
         *response.status_mut() = StatusCode::NO_CONTENT;
         add(&mut response, ON_A_PREFLIGHT);
         ("Preflight", Ok(response))
+    } else if let Err(refusal) = hosts.check(&request) {
+        ("WrongHost", Err(refusal))
     } else if page::is_wanted(&request) {
         ("Page", Ok(page::answer(&api, request.uri()).await))
     } else {
@@ -118,7 +126,7 @@ async fn answer(
     };
     let mut response = answer.or_else(|error| error.to_http_response()).unwrap_or_else(|_| internal_error());
     quirks.mend(&mut response);
-    escape_returns(&mut response);
+    escape_controls(&mut response);
     errors::complete(&mut response, request.uri().path());
     add(&mut response, ON_EVERY_ANSWER);
     // Tools would ask for the version by this id.

@@ -40,7 +40,8 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
     )?;
     let latest = newest.first().map_or(version.number, |newest| newest.number.max(version.number));
     let authors = history.iter().chain([&version]).map(|version| version.author).collect();
-    let (people, preview) = tokio::join!(People::of(target.keel(), authors), preview(&target, &version));
+    let (people, (preview, bytes)) =
+        tokio::join!(People::of(target.keel(), authors), preview_and_size(&target, &version));
     let may_write = right >= Some(Right::Write);
     let history =
         history_list(&target, &history, version.number, view.before, &people, may_write.then_some(latest));
@@ -62,10 +63,12 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
             div {
                 @if version.content.is_some() {
                     div.tools {
-                        a #download.button.primary href=(links.content(path, version.number)) {
-                            (icon(Icon::Download))
-                            "Download "
-                            (size(version.size()))
+                        @if let Some(bytes) = bytes {
+                            a #download.button.primary href=(links.content(path, version.number)) {
+                                (icon(Icon::Download))
+                                "Download "
+                                (size(bytes))
+                            }
                         }
                         @if may_write && version.number == latest {
                             form
@@ -145,6 +148,23 @@ fn history_list(
     }
 }
 
+/// The preview, and the size of a download if there can be one. A link shows where it leads.
+async fn preview_and_size(target: &Target, version: &Version) -> (Markup, Option<u64>) {
+    if Attributes::of_version(target.path(), version).kind != Kind::Link {
+        return (preview(target, version).await, Some(version.size()));
+    }
+    match target.project.open_followed(target.path(), version.clone()).await {
+        Ok(file) => {
+            let path = &file.entry().path;
+            let way = html! { a href=(target.links().file(path)) { (printable(path)) } };
+            (html! { p.empty { "This is a link to " (way) } }, Some(file.entry().size))
+        }
+        Err(error) => {
+            (html! { p.empty.warn { "This cannot be read: " (printable(&error.to_string())) } }, None)
+        }
+    }
+}
+
 /// A preview of the version. An error is shown in its place, since the rest of the page is still useful.
 async fn preview(target: &Target, version: &Version) -> Markup {
     let Some(content) = version.content else {
@@ -152,8 +172,7 @@ async fn preview(target: &Target, version: &Version) -> Markup {
             p.empty { "This file was deleted. If its history has a version, you can restore that." }
         };
     };
-    let is_link = Attributes::of_version(target.path(), version).kind == Kind::Link;
-    if !is_link && image_type(target.path()).is_some() && content.size <= IMAGE_PREVIEW_BYTES {
+    if image_type(target.path()).is_some() && content.size <= IMAGE_PREVIEW_BYTES {
         return html! {
             img src=(target.links().content(target.path(), version.number))
                 alt=(printable(name_of(target.path())));
@@ -161,9 +180,6 @@ async fn preview(target: &Target, version: &Version) -> Markup {
     }
     let is_prose = [".md", ".tex", ".txt"].iter().any(|ending| target.path().ends_with(ending));
     match text_at_start(target, version).await {
-        Ok(Some(text)) if is_link => html! {
-            p.empty { "This is a link to " (printable(&text)) }
-        },
         Ok(Some(text)) if text.is_empty() => html! {
             p.empty { "This file is empty." }
         },

@@ -95,12 +95,13 @@ fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: 
                     }
                 }
                 @for (path, version) in files {
+                    @let is_link = Attributes::of_version(path, version).kind == Kind::Link;
                     tr data-path=(hex::encode(path)) data-version=(version.number.0) {
                         td {
                             a.entry href=(links.file(path)) { (icon_of(path)) (name(name_of(path))) }
-                            @if Attributes::of_version(path, version).kind == Kind::Link { span.tag { "Link" } }
+                            @if is_link { span.tag { "Link" } }
                         }
-                        td.number { (size(version.size())) }
+                        td.number { @if !is_link { (size(version.size())) } }
                         td.wide { (time(version.time)) }
                         td.wide { (people.show(&version.author)) }
                         td.wide.number { (version.number) }

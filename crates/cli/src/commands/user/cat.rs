@@ -13,7 +13,6 @@ use super::address::{Address, When};
 use super::exit::usage;
 use super::folder::Kind;
 use super::pipes;
-use super::show::printable;
 use super::user_ctx::{LOOKUPS_AT_ONCE, UserCtx};
 
 /// The most bytes of later files that are held in memory.
@@ -60,9 +59,9 @@ pub async fn write_out(
 ) -> Result<()> {
     let mut output = pipes::output()?;
     let found = user_ctx.find_all(addresses, version).await.into_iter();
-    let mut files = found.map(|found| found.and_then(|it| Ok((it.open()?, it.address)))).peekable();
+    let mut files = found.map(|found| found.map(|(reader, file)| (reader, file.address))).peekable();
     while let Some((file, address)) = files.next().transpose()? {
-        require_a_file(&file, &address).await?;
+        require_a_file(file.entry().attributes.kind, &address)?;
         // While one file is streamed, those that follow it are fetched into memory, as many as fit.
         let mut following = Vec::new();
         let mut room = AHEAD_BYTES;
@@ -92,14 +91,13 @@ pub async fn write_out(
     Ok(())
 }
 
-async fn require_a_file(file: &Reader, address: &Address) -> Result<()> {
-    match file.entry().attributes.kind {
+pub fn require_a_file(kind: Kind, address: &Address) -> Result<()> {
+    match kind {
         Kind::File => Ok(()),
         Kind::Folder => usage(format!("{address} is a folder")),
-        Kind::Link => {
-            let target = printable(&link_target(file).await?);
-            usage(format!("{address} is a link to {target}, and Keel follows no links"))
-        }
+        Kind::Link => usage(format!(
+            "that version of {address} is a link; to follow it, use --at in place of --version"
+        )),
     }
 }
 

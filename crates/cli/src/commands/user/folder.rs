@@ -31,7 +31,9 @@ impl Picking {
         if !recursive && self.has_patterns() {
             usage("--exclude picks among the files of a folder, so it needs -r")
         } else if self.follow_links && !reads_local_folder {
-            usage("--follow-links is for a local folder that is saved or verified; Keel follows no links")
+            usage(
+                "--follow-links is for a local folder that is saved or verified; a download keeps links as they are",
+            )
         } else if self.follow_links && !recursive {
             usage("--follow-links is for the links in a folder, so it needs -r")
         } else {

@@ -203,13 +203,29 @@ impl UserCtx {
         })
     }
 
-    /// As [`Self::find`], for many files at once. The results are in order, and end with the first error.
+    /// As [`Self::find`], and opened. A link is followed, unless a version is named.
+    async fn find_data(&self, address: &Address, number: Option<u64>) -> Result<(Reader, Stored)> {
+        if number.is_some() {
+            let found = self.find(address, number).await?;
+            return Ok((found.open()?, found.stored()));
+        }
+        let project = self.project_of(address).await?;
+        let (path, version) =
+            project.find_followed(&address.path).await.with_context(|| address.to_string())?;
+        let reader = project.open_found(&path, version.clone())?;
+        Ok((
+            reader,
+            Stored::of(address.with_path(path), project.id(), version).expect("a delete is not found"),
+        ))
+    }
+
+    /// As [`Self::find_data`], for many files at once. The results are in order, and end with the first error.
     pub async fn find_all(
         &self,
         addresses: impl IntoIterator<Item = &Address>,
         number: Option<u64>,
-    ) -> Vec<Result<Found>> {
-        let lookups = stream::iter(addresses).map(|address| self.find(address, number));
+    ) -> Vec<Result<(Reader, Stored)>> {
+        let lookups = stream::iter(addresses).map(|address| self.find_data(address, number));
         let mut lookups = lookups.buffered(LOOKUPS_AT_ONCE);
         let mut files = Vec::new();
         while files.last().is_none_or(Result::is_ok)

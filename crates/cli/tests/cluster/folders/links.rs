@@ -50,15 +50,17 @@ fn a_download_makes_no_link_of_another_authors_that_leads_out() {
         user.run(&format!("{line} {at} --trust-links"));
         user.run(&format!("verify -r keel://demo/s --local {at}"));
     }
-    user.fails("cp keel://demo/s/d/up .", 1, NOT_MADE);
-    user.script("keel cp keel://demo/s/own keel://demo/s/in .; test -L own -a -L in");
+    user.fails("cp --version 1 keel://demo/s/d/up .", 1, NOT_MADE);
+    user.script("keel cp --version 1 keel://demo/s/own keel://demo/s/in .; test -L own -a -L in");
+    user.fails("cp keel://demo/s/absolute .", 2, "outside the project");
+    user.script("keel cp keel://demo/s/d/up .; test -f up -a ! -L up -a ! -L absolute");
 }
 
 #[test]
 fn anothers_link_stays_anothers_when_it_is_moved_restored_or_copied_through_s3() {
     let cluster = Cluster::start();
     let (user, other) = two_writers(&cluster);
-    let gateway = Gateway::start(&user, "");
+    let gateway = Gateway::start(&user, "--keep-links");
     user.run("project create --private --no-recovery-key vault");
     let shared = user.run(&format!("share vault {} --right write", other.profile.key().public()));
     other.run(shared.lines().find_map(|line| line.trim().strip_prefix("keel ")).unwrap());
@@ -148,7 +150,7 @@ fn links_that_lead_out_are_named_and_saved_only_if_they_are_followed() {
         assert!(shell.run(&format!("{verify} --follow-links")).contains("byte for byte"));
         shell.script(&format!("rm -rf back; keel cp -r {at} back; diff -r results back"));
         assert_eq!(links(&shell, "back"), "./back ./folder/near ./inside\n");
-        shell.fails(&format!("{command} --follow-links {at} back"), 2, "Keel follows no links");
+        shell.fails(&format!("{command} --follow-links {at} back"), 2, "is for a local folder");
     }
     shell.script("echo more >> scratch/calls; keel sync --follow-links results keel://demo/synced");
     assert_eq!(shell.run("cat keel://demo/synced/folder/further"), "calls\nmore\n");

@@ -51,28 +51,61 @@ fn a_listed_id_stays_with_its_version() {
     assert_eq!(by_id("GET", "3").1, "tuesday");
 }
 
+const ENABLED: &str = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+
+/// Of `gap`, snapshots keep versions 1 and 2, and 3 has expired. `whole` has lost none.
+const GAP_AND_WHOLE: &str = "keel project set demo --keep-versions 1 --yes
+    save() { for file; do echo $((n += 1)) | keel cp - keel://demo/$file; done; }
+    save gap whole; keel snapshot create demo one; save gap whole; keel snapshot create demo two
+    save gap gap gap whole whole";
+
+fn ids_after(gateway: &Gateway, file: &str, marker: &str) -> String {
+    let key = if marker.is_empty() { "" } else { file };
+    let line = format!("GET /demo?key-marker={key}&prefix={file}&version-id-marker={marker}&versions=");
+    elements(&gateway.ask(&line, &[], "").1, "VersionId").join(" ")
+}
+
 #[test]
 fn the_history_has_no_snapshots_version_below_one_that_has_expired() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    let ids = |query: String| {
-        elements(&gateway.ask(&format!("GET /demo?{query}&versions="), &[], "").1, "VersionId").join(" ")
-    };
-    shell.run("project set demo --keep-versions 1 --yes");
-    for name in ["plain", "versioned"] {
-        shell.script(&format!(
-            "save() {{ for file; do echo $((n += 1)) | keel cp - keel://demo/{name}/$file; done; }}
-            save gap whole; keel snapshot create demo {name}-1; save gap whole; keel snapshot create demo {name}-2
-            save gap gap gap whole whole"
-        ));
-        assert_eq!(ids(format!("prefix={name}%2Fgap")), "5 4");
-        assert_eq!(ids(format!("key-marker={name}%2Fgap&prefix={name}%2Fgap&version-id-marker=4")), "");
-        assert_eq!(ids(format!("prefix={name}%2Fwhole")), "4 3 2 1");
-        assert_eq!(ids(format!("key-marker={name}%2Fwhole&prefix={name}%2Fwhole&version-id-marker=2")), "1");
-        let enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
-        assert_eq!(gateway.status("PUT /demo?versioning=", &[], enabled), 200);
+    assert_eq!(gateway.status("PUT /demo?versioning=", &[], ENABLED), 200);
+    shell.script(GAP_AND_WHOLE);
+    assert_eq!(["", "4"].map(|marker| ids_after(&gateway, "gap", marker)), ["5 4", ""]);
+    assert_eq!(["", "2"].map(|marker| ids_after(&gateway, "whole", marker)), ["4 3 2 1", "1"]);
+}
+
+#[test]
+fn keels_history_has_one_unreadable_version_in_each_gap() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    shell.script(&format!("{GAP_AND_WHOLE}; save gap late late late late"));
+    let read = |file, id| gateway.status(&format!("GET /demo/{file}?versionId={id}"), &[], "");
+    assert_eq!(
+        ["", "5", "3"].map(|marker| ids_after(&gateway, "gap", marker)),
+        ["6 5 3 2 1", "3 2 1", "2 1"]
+    );
+    assert_eq!([5, 3, 2, 1].map(|id| read("gap", id)), [200, 410, 200, 200]);
+    assert_eq!(["", "3", "1"].map(|marker| ids_after(&gateway, "late", marker)), ["4 3 1", "1", ""]);
+    assert_eq!(read("late", 1), 410);
+    assert_eq!(["", "2"].map(|marker| ids_after(&gateway, "whole", marker)), ["4 3 2 1", "1"]);
+}
+
+#[test]
+fn versioning_is_not_set_where_it_would_hide_the_history() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    shell.script(
+        "keel admin split --at demo/m --yes; for n in 1 2; do echo $n | keel cp - keel://demo/z; done",
+    );
+    for state in [ENABLED, &ENABLED.replace("Enabled", "Suspended")] {
+        let (status, why) = gateway.ask("PUT /demo?versioning=", &[], state);
+        assert!(status == 409 && why.contains("InvalidBucketState"), "{why}");
     }
+    assert_eq!(ids_after(&gateway, "z", ""), "2 1");
 }
 
 #[test]
@@ -80,8 +113,7 @@ fn deleting_a_version_makes_none_current_that_the_listing_had_left_out() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    let enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
-    assert_eq!(gateway.status("PUT /demo?versioning=", &[], enabled), 200);
+    assert_eq!(gateway.status("PUT /demo?versioning=", &[], ENABLED), 200);
     shell.script(
         "save() { for file; do n=$((n + 1)); echo $n | keel cp - keel://demo/$file; done; }
          keel project set demo --keep-versions 0 --yes; save gap whole; keel snapshot create demo paper; save gap gap whole",

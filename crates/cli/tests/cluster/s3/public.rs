@@ -9,7 +9,7 @@ const FILES: &str =
     for name in 1 2 3 deep/4; do echo shown | keel cp - keel://demo/a/open/$name; done";
 
 impl Gateway {
-    fn public(shell: &Shell, address: &str) -> Self {
+    pub(super) fn public(shell: &Shell, address: &str) -> Self {
         let mut command = shell.command(&format!("s3 --json --listen 127.0.0.1:0 --public {address}"));
         let mut process = Process(command.stdout(Stdio::piped()).spawn().unwrap());
         let line = BufReader::new(process.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
@@ -19,7 +19,7 @@ impl Gateway {
     }
 
     /// The status and the whole text of the answer to a request that is not signed.
-    fn unsigned(&self, line: &str, headers: &[&str]) -> (u16, String) {
+    pub(super) fn unsigned(&self, line: &str, headers: &[&str]) -> (u16, String) {
         let (headers, mut answer) =
             (String::from_iter(headers.iter().map(|it| format!("{it}\r\n"))), String::new());
         let request = format!("{line} HTTP/1.1\r\nhost:{}\r\n{headers}connection:close\r\n\r\n", self.host);
@@ -69,6 +69,9 @@ fn only_the_current_files_of_the_named_folder_can_be_read() {
         assert_eq!(missing(&format!("/{bucket}/a/open/1")), missing("/none/a/open/1"), "{bucket}");
     }
     assert_eq!(elements(&gateway.unsigned("GET /", &[]).1, "Name"), ["demo"]);
+
+    let by_host = "GET /demo/a/open/1 HTTP/1.1\r\nhost:other.localhost\r\n\r\n";
+    assert_eq!(gateway.status_of(by_host), "400");
 
     // The profile's own key opens nothing more.
     Gateway { id: gateway.id, secret: gateway.secret, .. } = Gateway::start(&shell, "");

@@ -6,7 +6,7 @@ mod plan;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use keel::Kind;
 use keel::plan::Intent;
 use keel_proof::{Condition, Metadata, VersionNumber};
@@ -14,7 +14,7 @@ use keel_sync::{Done, Entry, Expect, LinkRule, LocalChange, Source, Stored, down
 
 use super::address::{Address, Place, When};
 use super::batch::Batch;
-use super::cat::{Bytes, write_out};
+use super::cat::{Bytes, require_a_file, write_out};
 use super::consent::Consent;
 use super::exit::usage;
 use super::folder::{Picking, line, tell_findings};
@@ -165,7 +165,7 @@ async fn run_one(user_ctx: &UserCtx, copy: Copy, labels: &Metadata, links: &Link
 
 /// Writes to a device or a pipe that the user named.
 async fn to_stream(user_ctx: &UserCtx, file: Stored, path: &Path) -> Result<Done> {
-    ensure!(file.attributes().kind == Kind::File, "{} is a link, and Keel follows no links", file.address);
+    require_a_file(file.attributes().kind, &file.address)?;
     let stream = tokio::fs::File::options().write(true).truncate(true).open(path).await;
     let stream = stream.with_context(|| format!("cannot write {}", path.display()))?;
     let written = user_ctx.user.download(&file.key, file.content, 0..u64::MAX, stream).await;

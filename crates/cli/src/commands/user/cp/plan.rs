@@ -16,7 +16,7 @@ use crate::commands::user::address::{Address, Place};
 use crate::commands::user::exit::{absent, usage};
 use crate::commands::user::folder::require_slash_on_link;
 use crate::commands::user::pipes;
-use crate::commands::user::user_ctx::{Found, UserCtx};
+use crate::commands::user::user_ctx::UserCtx;
 
 /// The folders in which the system keeps links to a process's own streams.
 const STREAM_FOLDERS: [&str; 3] = ["/dev", "/dev/fd", "/proc/self/fd"];
@@ -97,7 +97,7 @@ impl Plan {
         let (mut sources, excludes) = (Sources::default(), args.picking.excludes()?);
         let named = args.sources_in_keel().filter(|address| !args.recursive && !address.is_folder());
         let mut named =
-            user_ctx.find_all(named, args.version).await.into_iter().map(|it| it.map(Found::stored));
+            user_ctx.find_all(named, args.version).await.into_iter().map(|it| it.map(|(_, file)| file));
         for source in &args.sources {
             sources.gather(user_ctx, args, &excludes, source, &mut named).await?;
         }

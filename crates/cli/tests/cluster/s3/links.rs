@@ -1,0 +1,119 @@
+//! A link is followed, or its read fails: in the library, the command and the gateway.
+
+use keel::{ErrorKind, Keel, Options};
+
+use super::*;
+
+const TREE: &str = "mkdir -p t/open/set t/open/store/deep; cd t; echo hidden > secret; cd open
+    echo some rows > store/b; echo deep > store/deep/c; cd set
+    ln -s ../store/b good; ln -s good twice; ln -s ../../secret above; ln -s ../../none above-none
+    ln -s ../store folder; ln -s loop loop; ln -s none dangling; ln -s /etc/hosts absolute
+    ln -s ../../../demo/secret out; ln -s folder/../good dots; cd ../..; keel cp -r ./ keel://$project/";
+
+const UNREADABLE: [&str; 7] = ["folder", "loop", "dangling", "absolute", "out", "dots", "folder/deep/c"];
+
+async fn following(shell: &Shell<'_>, name: &str) -> keel::Project {
+    let mut options = Options::default();
+    options.profile = Some(shell.profile.folder().into());
+    options.timeout = Some(PATIENCE);
+    Keel::open_with(options).await.unwrap().project(name).await.unwrap().following_links()
+}
+
+fn sizes(page: &str) -> Vec<(&str, &str)> {
+    elements(page, "Key").into_iter().zip(elements(page, "Size")).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_is_read_as_its_file_or_not_at_all() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(&format!(
+        "keel project create --private --no-recovery-key vault; (project=demo; {TREE}); cd t; keel cp -r ./ keel://vault/
+         keel admin split --at demo/open/sf --yes; keel snapshot create demo then
+         echo other bytes | keel cp - keel://demo/open/store/b"
+    ));
+    let gateway = Gateway::start(&shell, "");
+    for (name, bytes) in [("demo", "other bytes\n"), ("demo@then", "some rows\n"), ("vault", "some rows\n")] {
+        let project = following(&shell, name).await;
+        let bucket = name.replace('@', ".AT.");
+        let page = gateway.ask(&format!("GET /{bucket}?prefix=open%2Fset%2F"), &[], "").1;
+        let listed = sizes(&page);
+        let entries = project.list("open/set").collect().await.unwrap();
+        assert_eq!([listed.len(), entries.len()], [10, 10]);
+        for link in ["open/set/good", "open/set/twice"] {
+            assert_eq!(project.read(link).await.unwrap(), bytes);
+            assert_eq!(shell.run(&format!("cat keel://{name}/{link}")), bytes);
+            assert_eq!(
+                shell.script(&format!("keel cp keel://{name}/{link} got >&2; test ! -L got; cat got")),
+                bytes
+            );
+            assert_eq!(gateway.ask(&format!("GET /{bucket}/{link}"), &[], ""), (200, bytes.into()));
+            assert!(listed.contains(&(link, &bytes.len().to_string())), "{listed:?}");
+            let entry = project.stat(link).await.unwrap();
+            assert!(entries.contains(&entry) && entry.target.unwrap().entry.path == "open/store/b");
+        }
+        for link in UNREADABLE.map(|name| format!("open/set/{name}")) {
+            assert_eq!(project.read(&link).await.unwrap_err().kind(), ErrorKind::Invalid, "{link}");
+            shell.fails(&format!("cat keel://{name}/{link}"), 2, "is a link");
+            let (status, why) = gateway.ask(&format!("GET /{bucket}/{link}"), &[], "");
+            assert!(status == 409 && why.contains("is a link"), "{link}: {why}");
+        }
+        assert_eq!(gateway.status(&format!("GET /{bucket}?prefix=open%2Fset%2Ffolder%2F"), &[], ""), 409);
+        assert_eq!(gateway.status(&format!("HEAD /{bucket}/open/set/dangling"), &[], ""), 200);
+        assert_eq!(gateway.status(&format!("GET /{bucket}/open/set/good/none"), &[], ""), 404);
+    }
+    assert_eq!(gateway.status("GET /demo/open/set/good?versionId=1", &[], ""), 409);
+    assert_eq!(gateway.status("PUT /demo/copy", &["x-amz-copy-source:demo/open/set/good"], ""), 200);
+    assert_eq!(gateway.copy_in_parts("demo/open/set/good", "demo/joined", &[]), 200);
+    assert_eq!(gateway.status("DELETE /demo/open/set/good", &[], ""), 204);
+    assert_eq!(
+        shell.run("cat keel://demo/copy keel://demo/joined keel://demo/open/store/b"),
+        "other bytes\n".repeat(3)
+    );
+}
+
+#[test]
+fn a_tool_that_wants_the_link_itself_gets_it() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(&format!("project=demo; {TREE}"));
+    assert_eq!(
+        Gateway::start(&shell, "--keep-links").ask("GET /demo/open/set/good", &[], "").1,
+        "../store/b"
+    );
+    let gateway = Gateway::start(&shell, "");
+    assert_eq!(gateway.status("PUT /demo/a.rclonelink", &["x-amz-meta-mode:0120777"], "secret"), 200);
+    assert_eq!(gateway.ask("GET /demo/a.rclonelink", &[], "").1, "secret");
+    assert_eq!(shell.script("keel sync keel://demo/open back >&2; readlink back/set/good"), "../store/b\n");
+}
+
+#[test]
+fn no_link_leads_out_of_a_public_folder() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(&format!("project=demo; {TREE}"));
+    let gateway = Gateway::public(&shell, "keel://demo/open");
+    assert!(gateway.unsigned("GET /demo/open/set/twice", &[]).1.ends_with("some rows\n"));
+    for name in ["above", "above-none"] {
+        let (status, answer) = gateway.unsigned(&format!("GET /demo/open/set/{name}"), &[]);
+        assert!(status == 409 && answer.contains("outside the public folder"), "{answer}");
+    }
+    let own_size = "../../secret".len().to_string();
+    assert_eq!(sizes(&gateway.unsigned("GET /demo?prefix=open/set/above", &[]).1)[0].1, own_size);
+    assert!(gateway.unsigned("HEAD /demo/open/set/above", &[]).1.contains(&format!("length: {own_size}\r")));
+}
+
+#[test]
+fn a_listing_shows_each_target_as_it_was_at_its_first_page() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir t; cd t; echo 1 | tee a > b; ln -s a c; ln -s b d; keel cp -r . keel://demo/t");
+    let gateway = Gateway::start(&shell, "");
+    let first = gateway.ask("GET /demo?list-type=2&max-keys=2&prefix=t%2F", &[], "").1;
+    shell.script("echo much longer | keel cp - keel://demo/t/a; keel rm keel://demo/t/b");
+    let token = element(&first, "NextContinuationToken").unwrap();
+    let second =
+        gateway.ask(&format!("GET /demo?continuation-token={token}&list-type=2&prefix=t%2F"), &[], "").1;
+    assert_eq!(elements(&second, "Key"), ["t/c", "t/d"]);
+    assert_eq!(elements(&second, "ETag"), elements(&first, "ETag"));
+}

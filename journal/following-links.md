@@ -1,0 +1,40 @@
+# Following links
+
+**Decided:** a link is read as the file that it leads to. Any other read of a link, or through one, fails. One type in the library does that for Python, S3, the command and the site.
+**Status:** holds. **Code:** `keel/src/links.rs`.
+
+## The problem
+
+git-annex, DataLad and Hugging Face's cache keep data behind relative links, and `sync` saves those. Each interface had its own idea of them ([PU5](bugs/PU5.md)). Python gave the type `link`, which pyarrow skips, so a data set had 5 of its 10 rows.
+The gateway and the site served the target's path as the file's bytes. And a path behind a link to a folder was "not found", which zarr takes for a chunk of zeros.
+
+The options below were weighed by reasoning. Nothing was timed.
+
+## What is followed
+
+| case | what happens | why not otherwise |
+|---|---|---|
+| a relative link to a file of the project, through up to 40 links | followed | |
+| a link that is absolute, leaves the project or the public folder, dangles or loops | listed as a file, and its read fails | Tools pass over any other type, and take 404 for a file that was never written. |
+| a link to a folder | the same, and so does a read or a listing through it | See below. |
+| `..` after a name | fails | That name may be a link's. `sync` has the same rule. |
+| a link by its version's number | fails | Nothing says which state of the target is meant. `rclone --s3-version-at` would get today's bytes. |
+| what an S3 tool saved with a link's mode | S3 returns it as it was saved | `rclone -l -M` and s3fs-fuse store links so, and a backup must come back as it went. |
+
+The first plan followed links to folders too. But writes act on the name that they are given. So zarr, rewriting an array at `latest/`, would delete nothing, save some chunks under the link's name, and read the others from the old target.
+`aws s3 rm --recursive` would delete names that do not exist, and never the link. A recursive listing would also need a bound on loops, and markers that lead through links. An error that names the real folder has none of that.
+
+One hole is left. A tool that lists a folder through S3 and matches a pattern itself, as s3fs does for `set/*/*.csv`, sees a link to a folder as a file that does not match. Failing that listing would stop `aws s3 sync` and `rm` in any project with a Python environment.
+Python's own `glob` knows the pattern, and raises.
+
+## One state
+
+A target is read at the moment of the listing that showed its link (rule Q5). Most targets are older than that moment, so one plain lookup does. A newer one is read by a listing of one name at that moment, which needs no new query.
+A target in another ring fixes that ring's moment with one read, as fresh as the caller's. A read of one link looks the link up again first, since the first lookup may have come from a job's last listing and has no header.
+
+A link's time is the newest on its way. With the target's alone, a link that is pointed at an older file of the same size would look unchanged to `aws s3 sync`.
+
+## What it costs
+
+Counted from the code: a file that exists costs nothing more. A listed link costs two reads at the reader's own site, 128 links at a time. A missing path costs one such read for each folder above it, side by side.
+Only a folder in another ring adds a fresh read. A stranger could ask a public gateway for a path of 500 folders, so after each eight the deepest must exist.
