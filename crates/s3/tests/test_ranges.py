@@ -4,7 +4,7 @@ import base64
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import MIB, Bucket, gateway, noise
+from harness import MIB, Bucket, gateway, noise, refused
 
 
 def test_a_range_that_was_read_lately_is_not_fetched_again(user, bucket):
@@ -47,3 +47,11 @@ def test_an_object_that_was_fetched_ahead_is_still_read_fresh(user, bucket):
                 bucket.put(name, bodies[name])
             assert through.get(name, Range="bytes=150000-") == bodies[name][150_000:]
             assert through.get(name) == bodies[name]
+
+
+def test_a_range_of_an_empty_object_shows_that_it_is_empty(bucket):
+    bucket.put("empty")
+    with refused("InvalidRange") as caught:
+        bucket.get("empty", Range="bytes=0-8388607")
+    assert caught.value.response["Error"]["ActualObjectSize"] == "0"
+    assert bucket.get("empty", Range="bytes=-1") == b""

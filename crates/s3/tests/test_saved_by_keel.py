@@ -1,6 +1,7 @@
 """What `keel` saves, as S3 tools see it: its folders, its permissions and its history."""
 
 import datetime
+import email.header
 import secrets
 import subprocess
 import time
@@ -91,6 +92,17 @@ def test_a_mode_reads_the_same_in_octal_and_as_c_reads_a_number(user, project, t
     for theirs in ["100644", "33188", "41471"]:
         project.put("theirs", Metadata={"mode": theirs})
         assert project.head_object(Key="theirs")["Metadata"] == {"mode": theirs}
+
+
+def test_a_label_with_an_accent_is_sent_as_s3_sends_it(user, project, tmp_path):
+    (tmp_path / "a").write_bytes(bytes(9 << 20))
+    user.run("keel", "cp", "--metadata", "place=Tromsø", tmp_path / "a", f"keel://{project.name}/a")
+    project.client.copy({"Bucket": project.name, "Key": "a"}, project.name, "copy")
+    for key in ["a", "copy"]:
+        place = project.head_object(Key=key)["Metadata"]["place"]
+        assert email.header.decode_header(place) == [("Tromsø".encode(), "utf-8")]
+    user.run("rclone", "copyto", "-M", "--metadata-set", "place=Tromsø", tmp_path / "a", f"keel:{project.name}/own")
+    assert "Tromsø" in user.run("rclone", "lsjson", "-M", f"keel:{project.name}/own").decode()
 
 
 def test_rclone_fetches_a_folder_as_it_was(user, project, tmp_path):

@@ -271,6 +271,7 @@ impl ReadRequest<'_> {
         let range = match (asked, self.part) {
             (None, None) => return Ok(None),
             (Some(_), Some(_)) => fail!(InvalidRequest, "ask for a range or for a part, not both"),
+            (Some(Range::Suffix { length: 1.. }), None) if size == 0 => return Ok(None),
             (Some(range), None) => range.check(size).unwrap_or_default(),
             (None, Some(number)) => {
                 let Some(sizes) =

@@ -4,6 +4,7 @@
 //! project may have put anything there, so a malformed label counts as absent, and no label affects another
 //! version.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use http::header::CONTENT_ENCODING;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use keel_client::ETAG_LABEL;
@@ -102,7 +103,18 @@ impl Labels {
         self.0
             .iter()
             .filter(|(name, _)| describes(name))
-            .filter_map(|(name, value)| Some((name.parse().ok()?, HeaderValue::from_bytes(value).ok()?)))
+            .filter_map(|(name, value)| Some((name.parse().ok()?, self.header_value(name, value)?)))
+    }
+
+    /// SDKs read a header as Latin-1, so a user's label that is not ASCII is sent by RFC 2047, as in S3. What an S3 tool
+    /// saved is returned as it was, since rclone sends UTF-8 and decodes nothing.
+    fn header_value(&self, name: &str, value: &[u8]) -> Option<HeaderValue> {
+        let is_foreign = !value.is_ascii() && str::from_utf8(value).is_ok();
+        if is_foreign && name.starts_with(USER_METADATA_PREFIX) && !is_from_s3(&self.0) {
+            format!("=?UTF-8?B?{}?=", BASE64_STANDARD.encode(value)).try_into().ok()
+        } else {
+            HeaderValue::from_bytes(value).ok()
+        }
     }
 
     /// The object's ETag. A file that was saved through the library may have no MD5. Its ETag is then made from

@@ -62,6 +62,11 @@ impl Quirks {
         if status == StatusCode::PRECONDITION_FAILED && self.only_if_none_match {
             add_element(response, "Condition", "If-None-Match");
         }
+        // Amazon's CRT client asks for a range first, and knows an empty object by this element.
+        let range = response.headers().get(CONTENT_RANGE).and_then(|range| range.to_str().ok());
+        if let Some(size) = range.and_then(|range| range.strip_prefix("bytes */")).map(str::to_owned) {
+            add_element(response, "ActualObjectSize", &size);
+        }
         let Some(xml) = response.body().bytes() else { return };
         // With this element, s3cmd signs the request again for this region.
         if status == StatusCode::BAD_REQUEST
