@@ -35,21 +35,24 @@ impl Document for Invite {
 
 impl Invite {
     fn new(client: &Client, name: &str, ticket: &SecretKey) -> Self {
-        let (directory_file, catalog) = (client.directory().directory_file(), client.catalog_epoch_changes());
-        Self { directory_file, catalog, site: client.site(), name: name.to_owned(), ticket: ticket.seed() }
+        Self::of(&client.directory(), client.catalog_epoch_changes(), client.site(), name, ticket)
     }
 
-    /// Makes an invitation as a group's manager, without the administrators. The new user joins that group.
-    pub async fn by_manager(
-        manager: &User,
-        group: &Group,
+    /// The file for an invitation with this ticket, as one that a group's manager has made.
+    pub fn of(
+        directory: &Directory,
+        catalog: Vec<EpochChange>,
+        site: SiteId,
         name: &str,
-        expires: Time,
-    ) -> Result<Self, keel_client::Error> {
-        let ticket = keel_net::random_key();
-        manager.client().refresh_layout().await?;
-        manager.invite(group, name, ticket.public(), expires).await?;
-        Ok(Self::new(manager.client(), name, &ticket))
+        ticket: &SecretKey,
+    ) -> Self {
+        Self {
+            directory_file: directory.directory_file(),
+            catalog,
+            site,
+            name: name.to_owned(),
+            ticket: ticket.seed(),
+        }
     }
 
     /// Enrols this user's key. If a manager issued the invitation, it also tells every ring that the user is in the

@@ -1,6 +1,8 @@
 //! The connection to a cluster, for one user.
 
 mod cluster;
+mod removal;
+mod set_aside;
 
 use std::io;
 use std::path::PathBuf;
@@ -11,13 +13,14 @@ use keel_client::{Certified, LeftBehind, Profile, Recency, split_name};
 use crate::raw::{Handle, Settings, directory_with_site};
 use crate::{Project, Result};
 pub use cluster::Catalog;
+pub use removal::{Choice, ProjectRemoval, Restored};
 
 /// `keel run` sets this environment variable. A program that finds it may use [`Freshness::SinceOpen`].
 pub const JOB_VARIABLE: &str = "KEEL_JOB";
 
 /// One user's connections, and a cache of verified bytes. Clones share both.
 #[derive(Clone)]
-pub struct Keel(Handle);
+pub struct Keel(pub(crate) Handle);
 
 /// How to open a [`Keel`]. Begin with [`Options::default`], and set what differs.
 #[derive(Clone, Debug)]
@@ -96,6 +99,13 @@ impl Keel {
     /// Under [`Freshness::Newest`], how old the oldest state is that answers now come from. `None` while they are fresh.
     pub fn age(&self) -> Option<Duration> {
         self.0.user.client().age_of_newest()
+    }
+
+    /// The same user, whose reads are fresh whatever the [`Freshness`] allows.
+    pub fn fresh(&self) -> Self {
+        let mut keel = self.clone();
+        keel.0.recency = Recency::Fresh;
+        keel
     }
 
     /// Whether this answer has every save that ended before it was asked for, or before the start of a job.

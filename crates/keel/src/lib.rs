@@ -30,8 +30,10 @@
 
 mod address;
 mod cache;
+mod changes;
 mod entry;
 mod error;
+mod groups;
 mod handle;
 mod just_listed;
 mod likeness;
@@ -52,12 +54,14 @@ mod writer;
 
 pub use address::{Address, SCHEME};
 pub use bytes::Bytes;
+pub use changes::{Changes, Since};
 pub use entry::{Entry, Target};
 pub use error::{Error, ErrorKind, Result};
-pub use handle::{Catalog, Freshness, JOB_VARIABLE, Keel, Options};
+pub use groups::{Group, Invited, Removed};
+pub use handle::{Catalog, Choice, Freshness, JOB_VARIABLE, Keel, Options, ProjectRemoval, Restored};
 pub use keel_client::{Access, Fingerprint, Identity, IdentityKind, Role};
 pub use keel_client::{Attributes, Certified, DeletedFile, Kind, Ticket, Timestamp, printable};
-pub use keel_client::{ListedSnapshot, TakenSnapshot};
+pub use keel_client::{Changed, ClosedProject, ListedSnapshot, TakenSnapshot};
 pub use keel_proof::{Certificate, Condition, Metadata, Version, VersionNumber};
 pub use listing::Listing;
 pub use pages::{Pages, Scan, Window};

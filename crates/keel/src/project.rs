@@ -2,9 +2,11 @@
 
 mod clashes;
 pub mod exact;
+mod expiry;
 mod following;
 mod looking;
 mod saving;
+mod settings;
 pub(crate) mod sharing;
 mod snapshots;
 
@@ -13,6 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use keel_client::{Attributes, Error as Cause, Kind, LeftBehind, Lister, Pick, Recency, Ticket, WHOLE};
 use keel_client::{is_plain_path, split_name};
+use keel_proof::citation::Citation;
 use keel_proof::limits::{CLOCK_TOLERANCE, PAGE_ITEMS, PATH_BYTES, REQUEST_LIFETIME};
 use keel_proof::{Condition, Document, Key, Move, ProjectId, RequestKey, Version, VersionNumber};
 
@@ -259,6 +262,12 @@ impl Project {
         self.keel
             .remembering(async { Ok(user.save_proof(self.present_name(), &key, version).await?.to_text()) })
             .await
+    }
+
+    /// The proof of all that is in a folder of a snapshot, which anyone can check against a copy of that folder.
+    pub async fn citation(&self, folder: &str) -> Result<Citation> {
+        let key = Key::new(self.id(), folder);
+        Ok(self.keel.remembering(self.keel.reader.citation(self.present_name(), &key)).await?)
     }
 
     /// What became of an update of this path whose outcome was [unknown](crate::ErrorKind::OutcomeUnknown). `None`

@@ -23,6 +23,7 @@ use tokio::io::AsyncRead;
 
 use crate::cache::Cache;
 pub use crate::entry::first_in;
+pub use crate::groups::require_all_rings;
 use crate::just_listed::JustListed;
 pub use crate::likeness::users_labels;
 pub use crate::links::Links;

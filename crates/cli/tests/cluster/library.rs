@@ -27,7 +27,7 @@ async fn keel_with(shell: &Shell<'_>, change: impl FnOnce(&mut Options)) -> Keel
     Keel::open_with(options).await.unwrap()
 }
 
-async fn open(shell: &Shell<'_>, name: &str) -> Project {
+pub async fn open(shell: &Shell<'_>, name: &str) -> Project {
     keel_with(shell, |_| ()).await.project(name).await.unwrap()
 }
 

@@ -43,6 +43,12 @@ impl Keel {
         self.0.user.client().committee(answer.certificate.header.ring)
     }
 
+    /// The bytes that have been sent to servers so far, and those received from them.
+    pub fn traffic(&self) -> (u64, u64) {
+        let meter = self.0.user.client().endpoint().meter();
+        (meter.sent(), meter.received())
+    }
+
     /// Whose these keys are. It has an entry for each, even if the catalog does not answer soon.
     pub async fn identities(&self, keys: Vec<PublicKey>) -> BTreeMap<PublicKey, Identity> {
         self.0.user.identities(keys).await

@@ -26,6 +26,17 @@ pub enum Need {
         /// Their size.
         bytes: u64,
     },
+    /// Tighter limits erase old versions for good.
+    Expiry {
+        /// The project's name.
+        project: String,
+        /// How many.
+        versions: u64,
+        /// Their size.
+        bytes: u64,
+        /// Whether they were counted. Otherwise the history is too long for that, and these figures are of all of it.
+        is_exact: bool,
+    },
 }
 
 /// The files that a change replaces or deletes.
@@ -67,7 +78,7 @@ impl Need {
     /// Whether the change is made only with consent. Otherwise a program that cannot ask may just tell its user.
     pub fn is_required(&self) -> bool {
         match self {
-            Self::OddPath(_) | Self::Exposure { .. } => true,
+            Self::OddPath(_) | Self::Exposure { .. } | Self::Expiry { .. } => true,
             Self::Loss(loss) => loss.intent == Intent::Unknowing || !loss.retention.is_a_way_back(),
             Self::Erasure { .. } => false,
         }

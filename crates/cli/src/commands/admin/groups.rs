@@ -10,7 +10,7 @@ use keel_proof::limits::PAGE_ITEMS;
 
 use super::admin_ctx::AdminCtx;
 use super::words;
-use crate::commands::user::group::{group_name, require_all_rings};
+use crate::commands::user::group::group_name;
 
 /// Create or change a group, such as a lab. Its managers add and remove members, and invite new users.
 #[derive(clap::Args)]
@@ -63,7 +63,7 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
         let amendment = Amendment { old: before.map(Record::Group), new: record };
         admin_ctx.operator.amend(&admin_ctx.keyring, vec![amendment]).await?;
     }
-    require_all_rings(admin_ctx.user_ctx.user.spread_news().await?)?;
+    keel::raw::require_all_rings(admin_ctx.user_ctx.user.spread_news().await?)?;
     say!("Done. Owners can share with @{}, and its managers use `keel group`.", args.name);
     admin_ctx.user_ctx.remember()
 }

@@ -12,7 +12,6 @@ use keel_proof::{DirectoryFile, Document, EpochChange, Refusal, RingId, SecretKe
 use crate::commands::files;
 use crate::commands::user::Options;
 use crate::commands::user::exit::usage;
-use crate::commands::user::group::require_all_rings;
 use crate::commands::user::show::printable;
 use crate::commands::user::user_ctx::site_named;
 
@@ -151,7 +150,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
         "You are enrolled as {}. Try `keel project ls`, and keep your key safe with `keel back-up-key FILE`.",
         printable(&enrolled.name)
     );
-    require_all_rings(missed)
+    Ok(keel::raw::require_all_rings(missed)?)
 }
 
 /// Writes a profile for this cluster. With no `key`, the profile keeps its existing key, or gets a new one.

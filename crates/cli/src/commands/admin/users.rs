@@ -14,7 +14,7 @@ use super::admin_ctx::AdminCtx;
 use super::{cluster_spec, words};
 use crate::commands::user::address::project_name;
 use crate::commands::user::exit::{note, unavailable, usage};
-use crate::commands::user::group::{invitee, refuse_twin, usable_invitations};
+use crate::commands::user::group::invitee;
 use crate::commands::user::show::{Line, date, printable};
 use crate::commands::{files, typed};
 
@@ -81,7 +81,7 @@ pub async fn invite(admin_ctx: &AdminCtx, args: &Invite) -> Result<()> {
         );
     }
     ensure!(!taken, "{name} is enrolled already; revoke that key first, or choose another name");
-    refuse_twin(&admin_ctx.user_ctx, name).await?;
+    admin_ctx.user_ctx.keel.refuse_twin(name).await?;
     let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
     files::require_replaceable(&file, &[keel_admin::Invite::KIND])?;
     files::write(&file, &admin_ctx.operator.invite(&admin_ctx.keyring, name, expires).await?.to_text())?;
@@ -94,7 +94,7 @@ pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
         text: format!("{key}  {}{}", printable(&name), if revoked { "  (revoked)" } else { "" }),
         json: json!({ "key": key.to_string(), "name": name, "revoked": revoked }),
     };
-    let invited = usable_invitations(&admin_ctx.user_ctx, Recency::Fresh).await?;
+    let invited = admin_ctx.user_ctx.keel.fresh().invitations().await?;
     admin_ctx
         .user_ctx
         .show(everyone(admin_ctx).await?.into_iter().map(line).chain(invited.iter().map(invitee)))

@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use keel_client::{Paging, split_name};
+use keel::Scan;
 use keel_proof::catalog::Project;
 use keel_proof::citation::Citation;
 use keel_proof::content::{Builder, CHUNK_BYTES, Content};
@@ -63,31 +63,30 @@ pub async fn export(user_ctx: &UserCtx, Export { address, file, version }: &Expo
     if address.path.is_empty() || address.is_folder() && address.is_earlier() {
         return citation::export(user_ctx, address, file).await;
     }
-    let stored = match user_ctx.find(address, *version).await {
-        Ok(found) => found.stored(),
+    let number = match user_ctx.find(address, *version).await {
+        Ok(found) => found.version.number,
         Err(_) if is_folder(user_ctx, address).await => {
             return citation::export(user_ctx, &address.join(""), file).await;
         }
         Err(error) => return Err(error),
     };
-    let save_proof =
-        user_ctx.user.save_proof(split_name(&address.project).0, &stored.key, stored.number).await?;
-    files::write_public(file, &save_proof.to_text())?;
+    let text = user_ctx.project_of(address).await?.certificate(&address.path, number).await?;
+    files::write_public(file, &text)?;
+    let save_proof = SaveProof::from_text(text.as_bytes())?;
     let ProvenSave { project, name, .. } = Verifier::default().save_proof(&save_proof)?.into_inner();
     let proven = Address {
         project: if name.is_proven() { address.project.clone() } else { name.of(&project) },
         path: address.path.clone(),
     };
     user_ctx.show([Line {
-        text: format!("wrote {}, which proves version {} of {proven}", file.display(), stored.number),
-        json: json!({ "url": address.url(), "version": stored.number.0, "local": file.display().to_string() }),
+        text: format!("wrote {}, which proves version {number} of {proven}", file.display()),
+        json: json!({ "url": address.url(), "version": number.0, "local": file.display().to_string() }),
     }])
 }
 
 async fn is_folder(user_ctx: &UserCtx, address: &Address) -> bool {
-    let Ok((reader, folder)) = user_ctx.reader(&address.join("")).await else { return false };
-    let first = reader.list(&folder, Paging { limit: 1, ..Paging::starting_at("") }, user_ctx.recency).await;
-    first.is_ok_and(|page| !page.items.is_empty())
+    let Ok(project) = user_ctx.project_of(address).await else { return false };
+    project.scan(&address.join("").path, Scan::Below).window(1, 1).await.is_ok_and(|it| !it.items.is_empty())
 }
 
 pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Result<()> {

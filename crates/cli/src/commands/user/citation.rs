@@ -5,7 +5,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use keel_client::split_name;
 use keel_proof::citation::{Citation, CitedFile, ProvenCitation, id_of};
 use keel_proof::{Directory, Document, Hash};
 use keel_sync::LocalPath;
@@ -19,9 +18,8 @@ use super::user_ctx::UserCtx;
 use crate::commands::files;
 
 pub async fn export(user_ctx: &UserCtx, folder: &Address, file: &Path) -> Result<()> {
-    let (reader, key) = user_ctx.reader(folder).await?;
-    let citation =
-        reader.citation(split_name(&folder.project).0, &key).await.with_context(|| folder.to_string())?;
+    let citation = user_ctx.project_of(folder).await?.citation(&folder.path).await;
+    let citation = citation.with_context(|| folder.to_string())?;
     files::write_public(file, &citation.to_text())?;
     user_ctx.show([Line {
         text: format!("wrote {}, which cites {folder}\nid {}", file.display(), citation.id),

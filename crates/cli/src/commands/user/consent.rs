@@ -123,6 +123,11 @@ fn in_words(need: &Need) -> String {
         Need::Loss(Loss { what, files, bytes, retention, .. }) => {
             format!("{what}: {}; {}", show::amount(*files, "file", *bytes), way_back(*retention))
         }
+        Need::Expiry { project, versions, bytes, is_exact } => format!(
+            "these limits erase for good, from {project}: {}{}",
+            if *is_exact { "" } else { "up to " },
+            show::amount(*versions, "old version", *bytes)
+        ),
         Need::Erasure { versions, bytes } => {
             format!("this erases for good: {}", show::amount(*versions, "version", *bytes))
         }

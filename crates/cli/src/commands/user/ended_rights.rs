@@ -8,7 +8,6 @@ use keel_proof::group::Membership;
 use keel_proof::{Key, Op, Outcome, ProjectId, Refusal};
 
 use super::exit::is_unavailable;
-use super::group::require_all_rings;
 use super::show::printable;
 use super::user_ctx::UserCtx;
 use crate::commands::files;
@@ -81,7 +80,7 @@ async fn repeat(ended: &EndedRight, user: &User) -> Result<()> {
         _ => outcome.saved()?,
     };
     match ended.place {
-        PlaceOfRight::Group(_) => require_all_rings(user.spread_news().await?)?,
+        PlaceOfRight::Group(_) => keel::raw::require_all_rings(user.spread_news().await?)?,
         PlaceOfRight::Project(_) => user.await_rings(project).await?,
     }
     let who = &user.identities([ended.member]).await[&ended.member];

@@ -67,6 +67,11 @@ pub fn is_not_found(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::NotFound)
 }
 
+/// Whether the library has met a fault on this machine.
+pub fn is_of_the_library_here(error: &anyhow::Error) -> bool {
+    error.downcast_ref().map(keel::Error::kind) == Some(keel::ErrorKind::Local)
+}
+
 pub fn is_unverified(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::Unverified)
 }

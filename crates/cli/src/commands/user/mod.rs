@@ -13,7 +13,6 @@ mod du;
 mod elsewhere;
 mod ended_rights;
 pub mod exit;
-mod expiry;
 mod folder;
 pub mod group;
 mod log;
@@ -159,7 +158,8 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
     }
     // Remember what was seen even after an error, since "no such file" and "conflict" are verified answers too.
     let remembered = user_ctx.remember();
-    if result.as_ref().is_err_and(exit::is_not_found) {
+    // If the profile cannot be written, only this error says whether a change was made.
+    if result.as_ref().is_err_and(|error| exit::is_not_found(error) || exit::is_of_the_library_here(error)) {
         remembered.and(result)
     } else {
         result.and(remembered)

@@ -50,8 +50,8 @@ impl Progress {
         let bar = ProgressBar::with_draw_target(Some(length), target).with_finish(ProgressFinish::AndClear);
         bar.set_style(ProgressStyle::with_template(template).expect("the templates are well formed"));
         loop {
-            let meter = user_ctx.user.client().endpoint().meter();
-            let position = if is_large { meter.sent().max(meter.received()) } else { self.done.get() };
+            let (sent, received) = user_ctx.keel.traffic();
+            let position = if is_large { sent.max(received) } else { self.done.get() };
             bar.set_message(format!("{} of {} files", self.done.get(), self.files));
             bar.set_position(position.min(length));
             tokio::time::sleep(EVERY).await;

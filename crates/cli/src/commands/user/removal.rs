@@ -1,16 +1,15 @@
 //! `keel project rm` and `restore`
 
-use anyhow::{Context, Result};
-use keel_client::{ClosedProject, Error, LeftBehind, Recency};
+use anyhow::Result;
+use keel::{Choice, ClosedProject, Restored};
+use keel_proof::Ledger;
 use keel_proof::catalog::Project;
 use keel_proof::removal::History;
-use keel_proof::{Ledger, Refusal};
 use serde_json::json;
 
 use super::address::project_name;
 use super::consent::{Consent, Script};
 use super::exit::{note, usage};
-use super::settings::whole;
 use super::show::{self, Line};
 use super::user_ctx::UserCtx;
 
@@ -56,45 +55,19 @@ pub struct Restore {
     new_name: Option<String>,
 }
 
-pub async fn remove(user_ctx: &UserCtx, args @ Remove { name, erase_history, .. }: &Remove) -> Result<()> {
-    let (user, by_id) = (&user_ctx.user, LeftBehind::parse(name));
+pub async fn remove(user_ctx: &UserCtx, Remove { name, erase_history, consent }: &Remove) -> Result<()> {
     let history = if *erase_history { History::Erase } else { History::MustBeEmpty };
-    let live =
-        if by_id.is_none() { user.client().look_up_project(name, Recency::Fresh).await? } else { None };
-    let was_live = live.is_some();
-    let closed = if !was_live { closed(user_ctx, name).await? } else { Vec::new() };
-    let removed = match (&closed[..], by_id) {
-        ([_], None) if user.meant_among(&closed).is_empty() => {
-            return choose_by_id(user_ctx, name, &closed).await;
-        }
-        ([ClosedProject { project, ledger, .. }], _) if *erase_history || ledger.old_versions == 0 => {
-            ask_before_erasing(user_ctx, args, ledger)?;
-            user.erase_closed(project.id).await
-        }
-        ([_], _) => Err(Error::Refused(Refusal::HasHistory)),
-        ([_, ..], _) => {
-            return usage(format!(
-                "several removed projects have had that name; choose one:{}",
-                list(user_ctx, &closed).await
-            ));
-        }
-        ([], Some(_)) => Err(Error::NotFound(format!("no removed project of yours is {name}"))),
-        ([], None) => {
-            // Whatever stands in the way of reading the ledgers is reported by the removal.
-            if let Some(project) = live.filter(|_| *erase_history)
-                && let Ok(parts) = user.ledgers(project.id, Recency::Fresh).await
-            {
-                ask_before_erasing(user_ctx, args, &whole(&parts))?;
-            }
-            user.remove_project(name, history).await
-        }
-    };
-    if let Err(Error::Refused(Refusal::HasHistory)) = removed {
-        return usage(format!("{name} still keeps old versions; --erase-history removes them too"));
+    let removal = chosen(user_ctx, name, user_ctx.keel.plan_project_removal(name, history).await?).await?;
+    if let Some(ledger) = &removal.erases {
+        consent.ask(
+            user_ctx,
+            &format!("this erases for good, from {name}: {}", kept(ledger)),
+            Script::IsTold,
+        )?;
     }
-    removed?;
-    if *erase_history && was_live && !user_ctx.json {
-        let mut others = user.closed_projects(name).await.unwrap_or_default();
+    removal.run().await?;
+    if *erase_history && removal.is_of_a_live_project() && !user_ctx.json {
+        let mut others = user_ctx.keel.closed_projects(name).await.unwrap_or_default();
         others.retain(|it| it.ledger.old_versions > 0);
         if !others.is_empty() {
             note!(
@@ -107,55 +80,13 @@ pub async fn remove(user_ctx: &UserCtx, args @ Remove { name, erase_history, .. 
         .show([Line { text: format!("removed {name}"), json: json!({ "name": name, "outcome": "removed" }) }])
 }
 
-fn ask_before_erasing(user_ctx: &UserCtx, args: &Remove, ledger: &Ledger) -> Result<()> {
-    if ledger.files > 0 || ledger.old_versions == 0 {
-        return Ok(());
+pub async fn restore(user_ctx: &UserCtx, Restore { name, new_name }: &Restore) -> Result<()> {
+    let choice = user_ctx.keel.restore_project(name, new_name.as_deref()).await?;
+    let Restored { project, ledger, others, .. } = chosen(user_ctx, name, choice).await?;
+    if !others.is_empty() && !user_ctx.json {
+        note!("keel: other removed projects have had that name:{}", list(user_ctx, &others).await);
     }
-    let what = format!("this erases for good, from {}: {}", args.name, kept(ledger));
-    args.consent.ask(user_ctx, &what, Script::IsTold)
-}
-
-pub async fn restore(user_ctx: &UserCtx, Restore { name: typed, new_name }: &Restore) -> Result<()> {
-    let (user, mut closed) = (&user_ctx.user, closed(user_ctx, typed).await?);
-    let old_name = LeftBehind::parse(typed).map_or(typed.clone(), |by_id| by_id.name);
-    let name = new_name.as_ref().unwrap_or(&old_name);
-    let by_id = LeftBehind::parse(typed).map(|by_id| by_id.project);
-    let meant = if by_id.is_some() { Vec::from_iter(&closed) } else { user.meant_among(&closed) };
-    // Of equals the first is taken, which is the last to have had the name.
-    let chosen =
-        meant.into_iter().min_by_key(|it| it.ledger.files == 0 && it.ledger.old_versions == 0).cloned();
-    // An earlier run may have been cut short.
-    if chosen.is_none()
-        && let Some(project) = user.finish_restoration(&old_name, name).await?
-        && by_id.is_none_or(|id| id == project.id)
-    {
-        return report(user_ctx, &project).await;
-    }
-    if closed.is_empty() {
-        return Err(Error::NotFound(format!(
-            "no removed project of yours has had the name {typed:?}. One that was removed by `keel project rm`, or with no \
-             old versions, is gone for good"
-        ))
-        .into());
-    }
-    let Some(chosen) = chosen else { return choose_by_id(user_ctx, typed, &closed).await };
-    closed.retain(|other| other.project.id != chosen.project.id);
-    let project = match user.restore_project(&chosen, name).await {
-        Err(error @ Error::NameTaken(_)) => {
-            return Err(error).context(format!(
-                "give the removed project another name, as in `keel project restore {typed} --as {name}-restored`"
-            ));
-        }
-        restored => restored?,
-    };
-    if !closed.is_empty() && !user_ctx.json {
-        note!("keel: other removed projects have had that name:{}", list(user_ctx, &closed).await);
-    }
-    report(user_ctx, &project).await
-}
-
-async fn report(user_ctx: &UserCtx, project: &Project) -> Result<()> {
-    let (name, ledger) = (&project.name, whole(&user_ctx.user.ledgers(project.id, Recency::Fresh).await?));
+    let name = &project.name;
     let mut text = format!(
         "keel://{name} is back, with {}. `keel restore -r keel://{name}` brings back its deleted files.",
         kept(&ledger)
@@ -170,23 +101,22 @@ async fn report(user_ctx: &UserCtx, project: &Project) -> Result<()> {
     user_ctx.show([Line { text, json }])
 }
 
-/// The closed projects that `NAME` or `NAME~ID` may mean.
-async fn closed(user_ctx: &UserCtx, typed: &str) -> Result<Vec<ClosedProject>> {
-    let by_id = LeftBehind::parse(typed);
-    let mut closed = user_ctx.user.closed_projects(by_id.as_ref().map_or(typed, |it| &it.name)).await?;
-    closed.retain(|it| by_id.as_ref().is_none_or(|by_id| by_id.project == it.project.id));
-    Ok(closed)
-}
-
-async fn choose_by_id(user_ctx: &UserCtx, name: &str, closed: &[ClosedProject]) -> Result<()> {
-    usage(format!(
-        "no removed project is sure to be the one that you know as {name:?}. If you mean one of these, name it as NAME~ID:{}",
-        list(user_ctx, closed).await
-    ))
+async fn chosen<T>(user_ctx: &UserCtx, name: &str, choice: Choice<T>) -> Result<T> {
+    match choice {
+        Choice::Made(made) => Ok(made),
+        Choice::NoneIsSure(closed) => usage(format!(
+            "no removed project is sure to be the one that you know as {name:?}. If you mean one of these, name it as NAME~ID:{}",
+            list(user_ctx, &closed).await
+        )),
+        Choice::Several(closed) => usage(format!(
+            "several removed projects have had that name; choose one:{}",
+            list(user_ctx, &closed).await
+        )),
+    }
 }
 
 async fn list(user_ctx: &UserCtx, closed: &[ClosedProject]) -> String {
-    let creators = user_ctx.user.identities(closed.iter().map(|it| it.project.owner)).await;
+    let creators = user_ctx.keel.identities(closed.iter().map(|it| it.project.owner).collect()).await;
     let line =
         |ClosedProject { project: Project { name, id, owner, .. }, removed, ledger, .. }: &ClosedProject| {
             format!(

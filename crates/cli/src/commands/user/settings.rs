@@ -3,14 +3,14 @@
 use std::ops::Range;
 
 use anyhow::Result;
+use keel::plan;
 use keel_admin::Operator;
 use keel_client::{Certified, Recency};
-use keel_proof::{Era, Ledger, ProjectId, Right, Setting, Settings, Takeover, Time, Versioning};
+use keel_proof::{Era, Ledger, ProjectId, Setting, Settings, Takeover, Time, Versioning};
 use serde_json::json;
 
 use super::address::project_name;
-use super::consent::{Consent, Script};
-use super::expiry;
+use super::consent::Consent;
 use super::show::{self, Line};
 use super::user_ctx::UserCtx;
 use crate::commands::typed::{self, Limit};
@@ -103,7 +103,7 @@ async fn report(user_ctx: &UserCtx, name: &str, project: ProjectId, recency: Rec
 }
 
 pub async fn set(user_ctx: &UserCtx, args: &Set) -> Result<()> {
-    let project = user_ctx.project(&args.name).await?.id;
+    let project = user_ctx.named(&args.name).await?;
     let changes = [
         args.keep_for.map(|Limit(seconds)| Setting::KeepSeconds(seconds)),
         args.keep_versions.map(|Limit(count)| Setting::KeepVersions(count)),
@@ -111,35 +111,13 @@ pub async fn set(user_ctx: &UserCtx, args: &Set) -> Result<()> {
         args.split_by_name.map(Setting::SplitByName),
     ];
     let changes = Vec::from_iter(changes.into_iter().flatten());
-    if args.keep_for.is_some() || args.keep_versions.is_some() {
-        ask_before_erasing(user_ctx, args, project, &changes).await?;
-    }
-    user_ctx.user.configure(project, changes).await?.saved()?;
-    report(user_ctx, &args.name, project, Recency::Fresh).await
-}
-
-async fn ask_before_erasing(
-    user_ctx: &UserCtx,
-    args: &Set,
-    project: ProjectId,
-    changes: &[Setting],
-) -> Result<()> {
-    // The ring refuses anyone else, which says more than a question would.
-    if user_ctx.user.right(project, Recency::Fresh).await? != Some(Right::Own) {
-        return Ok(());
-    }
-    let ledger = whole(&user_ctx.user.ledgers(project, Recency::Fresh).await?);
-    let new = changes.iter().copied().fold(ledger.settings, Settings::with);
-    let Some(erased) = expiry::erased_by(&user_ctx.user, project, &ledger, new).await? else { return Ok(()) };
-    args.consent.ask(
-        user_ctx,
-        &format!("these limits erase for good, from {}: {erased}", args.name),
-        Script::IsRefused,
-    )
+    args.consent.to_all(user_ctx, project.need_to_configure(&changes).await?)?;
+    project.configure(changes, plan::Consent::Given).await?;
+    report(user_ctx, &args.name, project.id(), Recency::Fresh).await
 }
 
 /// The ledgers of a project's rings, added up.
-pub fn whole(parts: &[Certified<Ledger>]) -> Ledger {
+fn whole(parts: &[Certified<Ledger>]) -> Ledger {
     let mut whole = parts[0].value;
     parts[1..].iter().for_each(|part| whole.add(part));
     whole

@@ -1,7 +1,7 @@
 //! `keel snapshot`
 
 use anyhow::{Context, Result};
-use keel::{ListedSnapshot, Project, TakenSnapshot};
+use keel::{ListedSnapshot, TakenSnapshot};
 use keel_proof::snapshot::Snapshot;
 use serde_json::{Value, json};
 
@@ -69,7 +69,7 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
 
 async fn create(user_ctx: &UserCtx, (project, name): (&str, &str)) -> Result<()> {
     let address = address_of(project, name);
-    let taken = open(user_ctx, project).await?.take_snapshot(name).await.with_context(|| address.to_string());
+    let taken = user_ctx.named(project).await?.take_snapshot(name).await.with_context(|| address.to_string());
     let TakenSnapshot { snapshot, is_one_instant } = taken?;
     if !is_one_instant && !user_ctx.json {
         note!(
@@ -83,7 +83,7 @@ async fn create(user_ctx: &UserCtx, (project, name): (&str, &str)) -> Result<()>
 }
 
 async fn list(user_ctx: &UserCtx, project: &str) -> Result<()> {
-    let all = open(user_ctx, project).await?.snapshots().await?;
+    let all = user_ctx.named(project).await?.snapshots().await?;
     let authors = user_ctx.keel.identities(all.iter().map(|it| it.snapshot.author).collect()).await;
     user_ctx.show(all.iter().map(|ListedSnapshot { snapshot, is_whole }| {
         let (author, mut json) = (&authors[&snapshot.author], describe(project, snapshot));
@@ -103,16 +103,12 @@ async fn list(user_ctx: &UserCtx, project: &str) -> Result<()> {
 
 async fn remove(user_ctx: &UserCtx, (project, name): (&str, &str), consent: Consent) -> Result<()> {
     let address = address_of(project, name);
-    let project = open(user_ctx, project).await?;
+    let project = user_ctx.named(project).await?;
     let what = format!("this removes {address} for good, with the versions that only it keeps");
     consent.ask(user_ctx, &what, Script::IsTold)?;
     project.remove_snapshot(name).await.with_context(|| address.to_string())?;
     let json = json!({ "url": address.url(), "name": name, "outcome": "removed" });
     user_ctx.show([Line { text: format!("removed {address}"), json }])
-}
-
-async fn open(user_ctx: &UserCtx, project: &str) -> Result<Project> {
-    user_ctx.present(&Address { project: project.into(), path: String::new() }).await
 }
 
 fn address_of(project: &str, name: &str) -> Address {

@@ -131,6 +131,11 @@ impl UserCtx {
         self.project_of(address).await
     }
 
+    /// The present project of this name.
+    pub async fn named(&self, name: &str) -> Result<keel::Project> {
+        self.present(&Address { project: name.into(), path: String::new() }).await
+    }
+
     /// The project to which bytes are about to be sent. `--max-stale` does not apply to its name.
     pub async fn project_to_save(&self, address: &Address) -> Result<keel::Project> {
         let project = self.keel.project_to_save(&address.project).await?;

@@ -1,7 +1,7 @@
 //! `keel watch`
 
 use anyhow::{Context, Result};
-use keel_client::{Changed, Feed};
+use keel::{Changed, Changes, Since};
 use keel_proof::Version;
 use serde_json::json;
 
@@ -35,14 +35,13 @@ pub async fn run(user_ctx: &UserCtx, Args { address, since, once }: &Args) -> Re
     if address.project.contains('@') {
         return usage(format!("{address} never changes; watch the project itself"));
     }
-    let (user, prefix) = (&user_ctx.user, user_ctx.key(address).await?);
-    let feed = match since.as_deref() {
-        None => Feed::from_now(user, prefix).await,
-        Some("start") => Ok(Feed::from_start(user, prefix)),
-        Some(cursor) => Feed::resume(user, prefix, cursor),
+    let since = match since.as_deref() {
+        None => Since::Now,
+        Some("start") => Since::Start,
+        Some(cursor) => Since::Cursor(cursor),
     };
+    let feed = user_ctx.present(address).await?.changes(&address.path, since).await;
     let mut feed = feed.with_context(|| address.to_string())?;
-    feed.gives_every_version = true;
     let (mut owes_cursor, mut is_cut_off) = (true, false);
     loop {
         match show_round(user_ctx, address, &mut feed, &mut owes_cursor).await {
@@ -60,20 +59,14 @@ pub async fn run(user_ctx: &UserCtx, Args { address, since, once }: &Args) -> Re
 async fn show_round(
     user_ctx: &UserCtx,
     address: &Address,
-    feed: &mut Feed,
+    feed: &mut Changes,
     owes_cursor: &mut bool,
 ) -> Result<()> {
-    while let Some(Changed { mut versions, reset }) =
-        feed.next().await.with_context(|| address.to_string())?
-    {
-        versions.retain(|(path, _)| address.is_folder() || is_at_or_below(path, &address.path));
-        if reset.is_some() || !versions.is_empty() {
-            *owes_cursor = true;
-            let changes =
-                versions.into_iter().map(|(path, version)| line(&address.with_path(path), &version));
-            let reset = reset.map(|paths| [reset_line(&paths), cursor_line(&feed.cursor_at_reset(&paths))]);
-            user_ctx.show(reset.into_iter().flatten().chain(changes))?;
-        }
+    while let Some(Changed { versions, reset }) = feed.next().await.with_context(|| address.to_string())? {
+        *owes_cursor = true;
+        let changes = versions.into_iter().map(|(path, version)| line(&address.with_path(path), &version));
+        let reset = reset.map(|paths| [reset_line(&paths), cursor_line(&feed.cursor_at_reset(&paths))]);
+        user_ctx.show(reset.into_iter().flatten().chain(changes))?;
     }
     if std::mem::take(owes_cursor) {
         user_ctx.show([cursor_line(&feed.cursor())])?;
@@ -83,10 +76,6 @@ async fn show_round(
 
 fn cursor_line(cursor: &str) -> Line {
     Line { text: format!("cursor {cursor}"), json: json!({ "event": "cursor", "cursor": cursor }) }
-}
-
-fn is_at_or_below(path: &str, top: &str) -> bool {
-    path.strip_prefix(top).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
 }
 
 fn line(address: &Address, version: &Version) -> Line {

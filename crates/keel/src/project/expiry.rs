@@ -1,24 +1,23 @@
 //! How much of a project's history tighter limits would erase at once.
 
-use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Lister, Recency, User};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Key, Ledger, Listed, ProjectId, Settings, Time, Version};
 
-use super::show;
+use crate::Result;
 
 /// With more files and old versions than this, counting would take minutes, and all the history is named instead.
 const MOST_COUNTED: u64 = 200_000;
 const HISTORIES_AT_ONCE: usize = 256;
 
-/// What would be erased, in words. `None` if nothing would. `ledger` is that of the whole project.
+/// How many versions would be erased, their size, and whether they were counted. `None` if nothing would. `ledger` is that of the whole project.
 pub async fn erased_by(
     user: &User,
     project: ProjectId,
     ledger: &Ledger,
     new: Settings,
-) -> Result<Option<String>> {
+) -> Result<Option<(u64, u64, bool)>> {
     let is_lower = |new: Option<u64>, old: Option<u64>| new.unwrap_or(u64::MAX) < old.unwrap_or(u64::MAX);
     let is_tighter = is_lower(new.keep_seconds, ledger.settings.keep_seconds)
         || is_lower(new.keep_versions, ledger.settings.keep_versions);
@@ -26,10 +25,7 @@ pub async fn erased_by(
         return Ok(None);
     }
     if ledger.files.saturating_add(ledger.old_versions) > MOST_COUNTED {
-        return Ok(Some(format!(
-            "up to {}",
-            show::amount(ledger.old_versions, "old version", ledger.old_bytes)
-        )));
+        return Ok(Some((ledger.old_versions, ledger.old_bytes, false)));
     }
     let (mut lister, mut sizes) = (Lister::new(user, Key::new(project, ""), "", Recency::Fresh), Vec::new());
     lister.deleted = true;
@@ -45,7 +41,7 @@ pub async fn erased_by(
         }
     }
     let bytes = sizes.iter().copied().fold(0, u64::saturating_add);
-    Ok((!sizes.is_empty()).then(|| show::amount(sizes.len() as u64, "old version", bytes)))
+    Ok(if sizes.is_empty() { None } else { Some((sizes.len() as u64, bytes, true)) })
 }
 
 /// All of a file's versions that its limits keep, newest first. The listing raised the user's floor, so any age will do.

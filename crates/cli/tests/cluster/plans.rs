@@ -1,0 +1,106 @@
+//! The library's plans, as a program uses them.
+
+use keel::plan::{Action, Consent, Existing, Need, Removal, Restore, Source};
+use keel::{Condition, ErrorKind, Project, Scan, Since};
+use keel_proof::Setting;
+
+use crate::harness::Cluster;
+use crate::library::open;
+use crate::projects::Shell;
+
+async fn save(project: &Project, paths: &[&str]) {
+    for path in paths {
+        project.write(path, path.to_string(), Condition::Always).await.unwrap();
+    }
+}
+
+async fn paths(project: &Project, folder: &str) -> Vec<String> {
+    project.walk(folder).collect().await.unwrap().into_iter().map(|entry| entry.path).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_touches_only_the_versions_that_it_saw_and_the_next_plan_goes_on() {
+    let cluster = Cluster::start();
+    let project = open(&Shell::new(&cluster), "demo").await;
+    save(&project, &["d/a", "d/b", "m/a", "m/b"]).await;
+
+    let removal = project.plan_removal(&["d"], Removal::Folders).await.unwrap();
+    let moving = project.plan_move(Source::Folder("m"), &project, "n", Existing::Replace).await.unwrap();
+    let digest = removal.digest();
+    assert_eq!(project.plan_removal(&["d/"], Removal::Folders).await.unwrap().digest(), digest);
+    save(&project, &["d/b", "d/c", "n/b"]).await;
+    assert_ne!(project.plan_removal(&["d"], Removal::Folders).await.unwrap().digest(), digest);
+
+    let report = removal.run(Consent::Withheld, || {}).await.unwrap();
+    assert_eq!(Vec::from_iter(report.done.iter().map(|done| &*done.step.path)), ["d/a"]);
+    assert_eq!(report.into_result().unwrap_err().kind(), ErrorKind::Conflict);
+    assert_eq!(paths(&project, "d").await, ["d/b", "d/c"]);
+
+    let report = moving.run(Consent::Withheld, || {}).await.unwrap();
+    assert_eq!((report.done.len(), report.failed[0].steps.len()), (0, 2));
+    assert_eq!(project.read("n/b").await.unwrap(), "n/b");
+
+    let restore = project.plan_restore("d", Restore::DeletedInFolder).await.unwrap();
+    assert_eq!(restore.steps()[0].action, Action::Restore(keel::VersionNumber(1)));
+    restore.run(Consent::Withheld, || {}).await.unwrap().into_result().unwrap();
+    assert_eq!(paths(&project, "d").await, ["d/a", "d/b", "d/c"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_consent_a_plan_loses_nothing_for_good_and_exposes_nothing() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel project create trial --private --no-recovery-key");
+    let project = open(&shell, "demo").await;
+    let private = open(&shell, "trial").await;
+    save(&project, &["d/a", "d/a", "e/a"]).await;
+    save(&private, &["secret"]).await;
+
+    let no_history = vec![Setting::KeepVersions(Some(0))];
+    assert!(project.configure(no_history.clone(), Consent::Withheld).await.is_err());
+    assert_eq!(project.history("d/a").await.unwrap().len(), 2);
+    project.configure(no_history, Consent::Given).await.unwrap();
+
+    for consent in [Consent::Withheld, Consent::Given] {
+        let exposing =
+            private.plan_move(Source::File("secret"), &project, "", Existing::Refuse).await.unwrap();
+        assert!(matches!(exposing.needs().await.unwrap()[..], [Need::Exposure { .. }]));
+        let replacing =
+            project.plan_move(Source::File("d/a"), &project, "e/", Existing::Replace).await.unwrap();
+        for plan in [exposing, replacing] {
+            let result = plan.run(consent, || {}).await.and_then(|report| report.into_result());
+            assert_eq!(result.is_ok(), consent == Consent::Given, "{result:?}");
+        }
+        assert_eq!(project.read("secret").await.is_ok(), consent == Consent::Given);
+        assert_eq!(project.read("e/a").await.unwrap(), if consent == Consent::Given { "d/a" } else { "e/a" });
+    }
+    let removal = project.plan_removal(&["e"], Removal::Folders).await.unwrap();
+    assert!(removal.run(Consent::Withheld, || {}).await.is_err());
+    assert_eq!(paths(&project, "e").await, ["e/a"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_is_removed_as_it_was_shown_or_not_at_all() {
+    let cluster = Cluster::start();
+    let project = open(&Shell::new(&cluster), "demo").await;
+    save(&project, &["d/a", "d/sub/b"]).await;
+    let window = project.scan("d/", Scan::Level).window(10, 10).await.unwrap();
+    let shown = project.shown("d/", &window).await.to_string();
+    let as_shown = |most| Removal::FoldersAsShown { shown: Some(shown.parse().unwrap()), most };
+    let mut changes = project.changes("d", Since::Now).await.unwrap();
+
+    save(&project, &["d2"]).await;
+    assert_eq!(project.plan_removal(&["d/"], as_shown(2)).await.unwrap().steps().len(), 2);
+    assert_eq!(project.plan_removal(&["d/"], as_shown(1)).await.err().unwrap().kind(), ErrorKind::Invalid);
+    save(&project, &["d/sub/b"]).await;
+    let refusal = project.plan_removal(&["d/"], as_shown(2)).await.err().unwrap();
+    assert_eq!((refusal.kind(), refusal.changed().unwrap().0), (ErrorKind::Conflict, "d/sub/b"));
+
+    let first = loop {
+        match changes.next().await.unwrap() {
+            Some(changed) => break changed.versions,
+            None => changes.pause().await,
+        }
+    };
+    assert_eq!(Vec::from_iter(first.iter().map(|(path, _)| &**path)), ["d/sub/b"]);
+}

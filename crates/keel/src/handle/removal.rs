@@ -1,0 +1,159 @@
+//! Removing a project, and bringing back one that an S3 tool has removed.
+
+use keel_client::{ClosedProject, Error as Cause, LeftBehind, Recency};
+use keel_proof::removal::History;
+use keel_proof::{Ledger, ProjectId, Refusal, catalog};
+
+use super::Keel;
+use crate::error::About;
+use crate::{Error, Result};
+
+/// The result of a call on a name that removed projects may have had. The user can name each of those as `NAME~ID`.
+pub enum Choice<T> {
+    /// It was clear which project is meant.
+    Made(T),
+    /// None of these is sure to be the one that the user knows by that name.
+    NoneIsSure(Vec<ClosedProject>),
+    /// Any of these may be meant.
+    Several(Vec<ClosedProject>),
+}
+
+/// The removal of a project, which has been worked out and not yet made. It cannot be undone.
+#[must_use = "nothing changes without `run`"]
+pub struct ProjectRemoval {
+    keel: Keel,
+    name: String,
+    history: History,
+    /// The project, if it has been removed already and only keeps its history.
+    closed: Option<ProjectId>,
+    /// What the project holds, if that is old versions which would be erased.
+    pub erases: Option<Ledger>,
+}
+
+/// A project that is back.
+#[non_exhaustive]
+pub struct Restored {
+    /// Its record.
+    pub project: catalog::Project,
+    /// What it keeps.
+    pub ledger: Ledger,
+    /// The other removed projects that have had its name.
+    pub others: Vec<ClosedProject>,
+}
+
+impl Keel {
+    /// The user's removed projects that `NAME` or `NAME~ID` may mean, and that can still be brought back.
+    pub async fn closed_projects(&self, name: &str) -> Result<Vec<ClosedProject>> {
+        let by_id = LeftBehind::parse(name);
+        let mut closed = self.0.user.closed_projects(by_id.as_ref().map_or(name, |it| &it.name)).await?;
+        closed.retain(|it| by_id.as_ref().is_none_or(|by_id| by_id.project == it.project.id));
+        Ok(closed)
+    }
+
+    /// Plans to remove a project that the user owns, and that has no files.
+    pub async fn plan_project_removal(&self, name: &str, history: History) -> Result<Choice<ProjectRemoval>> {
+        self.0.recall()?;
+        let user = &self.0.user;
+        let is_by_id = LeftBehind::parse(name).is_some();
+        let live = if is_by_id { None } else { user.client().look_up_project(name, Recency::Fresh).await? };
+        let closed = if live.is_none() { self.closed_projects(name).await? } else { Vec::new() };
+        let mut plan =
+            ProjectRemoval { keel: self.clone(), name: name.into(), history, closed: None, erases: None };
+        match &closed[..] {
+            [_] if !is_by_id && user.meant_among(&closed).is_empty() => {
+                return Ok(Choice::NoneIsSure(closed));
+            }
+            [only] if history == History::Erase || only.ledger.old_versions == 0 => {
+                plan.closed = Some(only.project.id);
+                plan.erases = Some(only.ledger);
+            }
+            [_] => return Err(has_history(name)),
+            [_, ..] => return Ok(Choice::Several(closed)),
+            [] if is_by_id => return Err(Error::not_found(format!("no removed project of yours is {name}"))),
+            [] => {
+                // Whatever stands in the way of reading the ledger is reported by the removal.
+                if let Some(project) = live.filter(|_| history == History::Erase) {
+                    plan.erases =
+                        user.ledger(project.id, Recency::Fresh).await.ok().map(|ledger| ledger.value);
+                }
+            }
+        }
+        plan.erases.take_if(|ledger| ledger.files > 0 || ledger.old_versions == 0);
+        Ok(Choice::Made(plan))
+    }
+
+    /// Brings back a removed project that the user owns, under its old name or a new one. Of those that she has used under
+    /// `name`, it is the last that keeps anything.
+    pub async fn restore_project(&self, name: &str, new_name: Option<&str>) -> Result<Choice<Restored>> {
+        self.0.updating(Box::pin(self.choose_and_restore(name, new_name))).await
+    }
+
+    async fn choose_and_restore(&self, typed: &str, new_name: Option<&str>) -> Result<Choice<Restored>> {
+        let user = &self.0.user;
+        let mut closed = self.closed_projects(typed).await?;
+        let by_id = LeftBehind::parse(typed);
+        let old_name = by_id.as_ref().map_or(typed, |by_id| &by_id.name);
+        let name = new_name.unwrap_or(old_name);
+        let meant = if by_id.is_some() { Vec::from_iter(&closed) } else { user.meant_among(&closed) };
+        // Of equals the first is taken, which is the last to have had the name.
+        let chosen =
+            meant.into_iter().min_by_key(|it| it.ledger.files == 0 && it.ledger.old_versions == 0).cloned();
+        // An earlier call may have been cut short.
+        if chosen.is_none()
+            && let Some(project) = user.finish_restoration(old_name, name).await?
+            && by_id.as_ref().is_none_or(|by_id| by_id.project == project.id)
+        {
+            return self.restored(project, Vec::new()).await;
+        }
+        if closed.is_empty() {
+            return Err(Error::not_found(format!(
+                "no removed project of yours has had the name {typed:?}. One that was removed by `keel project rm`, or with no \
+                 old versions, is gone for good"
+            )));
+        }
+        let Some(chosen) = chosen else { return Ok(Choice::NoneIsSure(closed)) };
+        closed.retain(|other| other.project.id != chosen.project.id);
+        match user.restore_project(&chosen, name).await {
+            Err(error @ Cause::NameTaken(_)) => Err(error).about(format!(
+                "give the removed project another name, as in `keel project restore {typed} --as {name}-restored`"
+            )),
+            project => self.restored(project?, closed).await,
+        }
+    }
+
+    async fn restored(
+        &self,
+        project: catalog::Project,
+        others: Vec<ClosedProject>,
+    ) -> Result<Choice<Restored>> {
+        let ledger = self.0.user.ledger(project.id, Recency::Fresh).await?.value;
+        Ok(Choice::Made(Restored { project, ledger, others }))
+    }
+}
+
+impl ProjectRemoval {
+    /// Whether the project is in use, and not one that has been removed and only keeps its history.
+    pub fn is_of_a_live_project(&self) -> bool {
+        self.closed.is_none()
+    }
+
+    /// The project is either removed or left whole, even if this is cut short.
+    pub async fn run(&self) -> Result<()> {
+        let user = &self.keel.0.user;
+        let remove = async {
+            let removed = match self.closed {
+                Some(project) => user.erase_closed(project).await,
+                None => user.remove_project(&self.name, self.history).await,
+            };
+            match removed {
+                Err(Cause::Refused(Refusal::HasHistory)) => Err(has_history(&self.name)),
+                removed => Ok(removed?),
+            }
+        };
+        self.keel.0.updating(Box::pin(remove)).await
+    }
+}
+
+fn has_history(name: &str) -> Error {
+    Error::usage(format!("{name} still keeps old versions; --erase-history removes them too"))
+}
