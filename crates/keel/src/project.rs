@@ -17,7 +17,7 @@ use keel_client::{Attributes, Error as Cause, Kind, LeftBehind, Lister, Pick, Re
 use keel_client::{is_plain_path, split_name};
 use keel_proof::citation::Citation;
 use keel_proof::limits::{CLOCK_TOLERANCE, PAGE_ITEMS, PATH_BYTES, REQUEST_LIFETIME};
-use keel_proof::{Condition, Document, Key, Move, ProjectId, RequestKey, Version, VersionNumber};
+use keel_proof::{Condition, Document, Key, Move, ProjectId, RequestKey, SaveProof, Version, VersionNumber};
 
 use crate::entry::folder_prefix;
 use crate::raw::{Handle, Links, first_in};
@@ -258,16 +258,22 @@ impl Project {
 
     /// The proof that a version was saved, as the text of a file that `keel certificate check` reads with no network.
     pub async fn certificate(&self, path: &str, version: VersionNumber) -> Result<String> {
-        let (user, key) = (&self.keel.user, self.key(path)?);
-        self.keel
-            .remembering(async { Ok(user.save_proof(self.present_name(), &key, version).await?.to_text()) })
-            .await
+        Ok(self.keel.remembering(self.save_proof(path, version)).await?.to_text())
     }
 
-    /// The proof of all that is in a folder of a snapshot, which anyone can check against a copy of that folder.
+    /// That proof, for a version that a call has shown. It shows nothing new, so it does not wait for the profile.
+    pub async fn proof_of(&self, path: &str, version: &Version) -> Result<SaveProof> {
+        self.save_proof(path, version.number).await
+    }
+
+    async fn save_proof(&self, path: &str, version: VersionNumber) -> Result<SaveProof> {
+        Ok(self.keel.user.save_proof(self.present_name(), &self.key(path)?, version).await?)
+    }
+
+    /// The proof of all that is in a folder of a snapshot, which anyone can check against a copy of that folder. A snapshot
+    /// never changes, so this too shows nothing new.
     pub async fn citation(&self, folder: &str) -> Result<Citation> {
-        let key = Key::new(self.id(), folder);
-        Ok(self.keel.remembering(self.keel.reader.citation(self.present_name(), &key)).await?)
+        Ok(self.keel.reader.citation(self.present_name(), &Key::new(self.id(), folder)).await?)
     }
 
     /// What became of an update of this path whose outcome was [unknown](crate::ErrorKind::OutcomeUnknown). `None`

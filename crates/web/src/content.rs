@@ -110,7 +110,7 @@ pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Res
 /// Serves the same file as `keel certificate export` writes.
 pub async fn certificate(target: Target) -> Result<Response> {
     let (version, _) = target.version().await?;
-    let proof = target.project.certificate(target.path(), version.number).await?;
+    let proof = target.project.proof_of(target.path(), &version).await?.to_text();
     Ok(attachment(&pages::certificate_name(target.path(), version.number), OPAQUE, proof))
 }
 

@@ -63,16 +63,16 @@ pub async fn export(user_ctx: &UserCtx, Export { address, file, version }: &Expo
     if address.path.is_empty() || address.is_folder() && address.is_earlier() {
         return citation::export(user_ctx, address, file).await;
     }
-    let number = match user_ctx.find(address, *version).await {
-        Ok(found) => found.version.number,
+    let version = match user_ctx.find(address, *version).await {
+        Ok(found) => found.version.value,
         Err(_) if is_folder(user_ctx, address).await => {
             return citation::export(user_ctx, &address.join(""), file).await;
         }
         Err(error) => return Err(error),
     };
-    let text = user_ctx.project_of(address).await?.certificate(&address.path, number).await?;
-    files::write_public(file, &text)?;
-    let save_proof = SaveProof::from_text(text.as_bytes())?;
+    let number = version.number;
+    let save_proof = user_ctx.project_of(address).await?.proof_of(&address.path, &version).await?;
+    files::write_public(file, &save_proof.to_text())?;
     let ProvenSave { project, name, .. } = Verifier::default().save_proof(&save_proof)?.into_inner();
     let proven = Address {
         project: if name.is_proven() { address.project.clone() } else { name.of(&project) },
