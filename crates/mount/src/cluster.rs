@@ -2,23 +2,27 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel::exact::{Content, Exact, LEASES, MOUNT_LABEL as LABEL, News, Part, Renaming, Round, Upload};
-use keel::{Attributes, Condition, Entry, ErrorKind, Kind, Project, Timestamp, Version, VersionNumber};
+use keel::exact::{
+    Content, Exact, LEASES, MOUNT_LABEL as LABEL, News, Part, Renaming, RequestKey, Round, Upload,
+};
+use keel::{Attributes, Entry, ErrorKind, Kind, Project, Timestamp, Version, VersionNumber};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::AsyncRead;
 use tokio_util::io::StreamReader;
 
 use crate::journal::{Attempt, Contents, Source, Token};
-use crate::remote::{Holder, Item, Label, Reader, Remote, SHARES, Save, Stored, Uploaded, is_of_leases};
+use crate::remote::{
+    Holder, Item, Label, Reader, Remote, SHARES, Save, Stored, Turn, Uploaded, is_of_leases,
+};
 use crate::tree::folders_of;
 use crate::{Error, Result};
 
@@ -34,6 +38,9 @@ const MOST_CHANGES: usize = 4000;
 /// A fetch takes half a minute to give up, and the kernel repeats it. So after this long it asks whether there is any hope.
 const SLOW_READ: Duration = Duration::from_secs(3);
 
+/// Tells a watch the order of the saves of one block.
+const PLACE_LABEL: &str = "keel.place";
+
 const MARKERS_AT_ONCE: usize = 128;
 
 /// Folders that lie deeper share their leases' folder, whose path is thus short enough.
@@ -45,9 +52,17 @@ pub struct Cluster {
     pub top: String,
     pub is_writable: bool,
     pub is_recovered: Arc<AtomicBool>,
+    pub last_place: AtomicU64,
 }
 
 impl Cluster {
+    /// Saves leave in their order. The clock keeps the numbers rising from one mount to the next.
+    fn next_place(&self) -> u64 {
+        let micros = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        self.last_place.fetch_max(micros, Relaxed);
+        self.last_place.fetch_add(1, Relaxed)
+    }
+
     fn stored(&self, path: &str, version: &Version) -> Option<Stored> {
         let (attributes, is_own) = (Attributes::of_version(path, version), self.exact.is_own(version));
         Some(Stored {
@@ -78,7 +93,10 @@ impl Cluster {
         items
     }
 
-    async fn upload_contents(&self, path: &str, contents: &Contents) -> Result<Upload> {
+    async fn uploaded(&self, path: &str, contents: &Contents, uploaded: Option<Uploaded>) -> Result<Upload> {
+        if let Some(uploaded) = uploaded {
+            return Ok(Arc::unwrap_or_clone(uploaded.downcast().expect("`upload` or `prepare` made it")));
+        }
         let (reader, failure) = (contents.source().map(|source| self.open(source)), OnceLock::new());
         let bytes = |range| bytes_of(contents, reader.as_ref(), range, &failure);
         let parts = parts_of(contents.written(), contents.size());
@@ -169,21 +187,30 @@ impl Remote for Cluster {
     }
 
     async fn upload(&self, path: &str, pieces: BoxStream<'static, Result<Bytes>>) -> Result<Uploaded> {
-        Ok(Box::new(self.exact.upload(path, StreamReader::new(pieces.map_err(io::Error::other))).await?))
+        Ok(Arc::new(self.exact.upload(path, StreamReader::new(pieces.map_err(io::Error::other))).await?))
     }
 
-    async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)> {
-        let upload = match save.uploaded {
-            Some(uploaded) => *uploaded.downcast().expect("`upload` made it"),
-            None => self.upload_contents(save.path, save.contents).await?,
-        };
+    async fn prepare(&self, path: &str, contents: &Contents, uploaded: Option<Uploaded>) -> Result<Uploaded> {
+        let upload = self.uploaded(path, contents, uploaded).await?;
+        Ok(Arc::new(self.exact.store(path, upload).await?))
+    }
+
+    fn can_follow(&self, earlier: &str, later: &str) -> bool {
+        self.exact.can_follow(earlier, later)
+    }
+
+    async fn save(&self, save: Save<'_>, turn: Turn<'_>) -> Result<(VersionNumber, Content)> {
+        let upload = self.uploaded(save.path, save.contents, save.uploaded).await?;
         let mut labels = save.attributes.to_labels();
         labels.extend(save.label.map(|label| (LABEL.into(), label_text(label).into_bytes().into())));
-        Ok(self.exact.commit(save.path, upload, save.replaces, labels).await?)
+        if !is_of_leases(save.path) {
+            labels.insert(PLACE_LABEL.into(), self.next_place().to_string().into_bytes().into());
+        }
+        Ok(self.exact.commit_in_turn(save.path, upload, save.replaces, labels, in_keel(turn)).await?)
     }
 
-    async fn remove(&self, path: &str, version: VersionNumber) -> Result<()> {
-        Ok(self.project.remove(path, Condition::Version(version)).await.map(drop)?)
+    async fn remove(&self, path: &str, version: VersionNumber, turn: Turn<'_>) -> Result<()> {
+        Ok(self.exact.remove_in_turn(path, version, in_keel(turn)).await?)
     }
 
     async fn round_of_leases(&self) -> Result<()> {
@@ -204,11 +231,13 @@ impl Remote for Cluster {
 
     async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()> {
         let path = &lease_of(path);
-        let Some(Holder(holder)) = holder else { return self.remove(path, replaces).await };
+        let Some(Holder(holder)) = holder else { return self.remove(path, replaces, Turn::ANY).await };
         let attempt = Attempt { revision: 0, run: 0 };
         let label = Some(Label { token: Token(holder), attempt, replaces: Some(replaces) });
         let (attributes, contents) = (Attributes::bare(Kind::File), &Contents::default());
-        self.save(Save { path, replaces, attributes, contents, uploaded: None, label }).await.map(drop)
+        self.save(Save { path, replaces, attributes, contents, uploaded: None, label }, Turn::ANY)
+            .await
+            .map(drop)
     }
 
     async fn copy(&self, file: &Renaming, replaces: VersionNumber, label: Label) -> Result<()> {
@@ -267,6 +296,11 @@ impl Reader for OpenSource {
             _ => Err(Error::Refused(Errno::IO, why.into())),
         }
     }
+}
+
+fn in_keel(Turn { after, on_sent }: Turn<'_>) -> keel::exact::Turn<impl FnOnce(RequestKey)> {
+    let after = after.map(|request| *request.downcast_ref().expect("`on_sent` was given it"));
+    keel::exact::Turn { after, on_sent: move |request| on_sent(Arc::new(request)) }
 }
 
 fn or_none<T>(result: keel::Result<T>) -> keel::Result<Option<T>> {

@@ -16,6 +16,9 @@ pub enum Error {
     Posix(#[from] Errno),
     #[error("someone else's change came first")]
     Conflict,
+    /// It reached the ring before the request that it names, or that one has failed. It will never apply.
+    #[error("an earlier change has not been saved")]
+    Early,
     /// The same call may succeed later. An update may have applied, or may yet.
     #[error("{0}")]
     Unavailable(String),
@@ -37,7 +40,7 @@ impl Error {
 
     pub(crate) fn errno(&self) -> Errno {
         match self {
-            Self::Refused(LOSS, _) | Self::Unavailable(_) => Errno::IO,
+            Self::Refused(LOSS, _) | Self::Unavailable(_) | Self::Early => Errno::IO,
             Self::Posix(errno) | Self::Refused(errno, _) => *errno,
             Self::Conflict => Errno::STALE,
         }
@@ -58,6 +61,7 @@ impl From<keel::Error> for Error {
         let errno = match error.kind() {
             Conflict => return Self::Conflict,
             CrossesRings => return Errno::XDEV.into(),
+            _ if keel::exact::is_early(&error) => return Self::Early,
             Unavailable | OutcomeUnknown => return Self::Unavailable(error.to_string()),
             Denied => Errno::ACCESS,
             Quota => Errno::DQUOT,

@@ -180,7 +180,9 @@ impl Filesystem for Fuse {
             locks.map_err(|_| io::Error::other("this kernel does not pass locks to a mount"))?;
         }
         _ = config.set_max_write(1 << 20);
-        _ = config.set_max_background(128);
+        // A close is a request in the background, and past this many it would queue while later calls went ahead.
+        _ = config.set_max_background(u16::MAX);
+        _ = config.set_congestion_threshold(96);
         Ok(())
     }
 

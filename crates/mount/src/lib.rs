@@ -6,6 +6,7 @@
 //! | `volume` | the file system's logic, which knows neither FUSE nor the network |
 //! | `tree`, `freshness` | the names and versions that have been read, and how recent they are proved to be |
 //! | `pending` | the changes that Keel does not have yet, and when each is sent |
+//! | `order` | the line in which closed files are committed |
 //! | `journal` | those changes on the local disk |
 //! | `basis`, `process` | which version each program has had of a file |
 //! | `lock_table` | the locks that programs hold on a file |
@@ -25,6 +26,7 @@ mod fuse;
 mod journal;
 mod lock_table;
 mod mount;
+mod order;
 mod pending;
 mod process;
 mod remote;

@@ -22,8 +22,9 @@ use crate::remote::Holder;
 use crate::volume::{Recency, Settings, Tasks, Volume};
 use crate::{Error, Result};
 
-/// The threads that read the kernel's requests. None of them waits for the network.
-const THREADS: usize = 4;
+/// The threads that read the kernel's requests, which never wait for the network. ⚠ `close` does not wait for the mount to
+/// hear of it, so with two, a program's next call could overtake it.
+const THREADS: usize = 1;
 
 /// An outage is no loss, and holds up the question for only this long. That includes connecting, and finding the project.
 const ASK_AFTER_A_KILL: Duration = Duration::from_secs(10);
@@ -109,6 +110,7 @@ impl Mount {
             top: options.top,
             is_writable: settings.is_writable,
             is_recovered: Arc::default(),
+            last_place: Default::default(),
         });
         let (volume, _tasks) = Volume::start(cluster, &journal.folder, settings).await?;
         Ok(Self { volume, _tasks, journal, _lock, tell })

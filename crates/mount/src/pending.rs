@@ -7,7 +7,8 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::Result;
-use crate::journal::{Change, Event, Log, Token};
+use crate::journal::{Change, Closes, Event, Log, Token};
+use crate::order::{Order, Progress};
 use crate::tree::{Inode, folders_of};
 use crate::volume::EarlyUpload;
 
@@ -26,19 +27,26 @@ pub struct Pending {
     /// When to look at each change that is not being sent.
     queue: BTreeSet<(Duration, Token)>,
     holds: BTreeMap<String, Hold>,
+    pub order: Order,
     is_closed: bool,
 }
 
 pub struct Entry {
     pub change: Change,
+    pub closes: Closes,
     pub inode: Option<Inode>,
     /// When its oldest write that no save holds was made.
     pub since: Duration,
     due: Option<Duration>,
-    /// Ends the attempt that is under way, if there is one.
-    pub sending: Option<CancellationToken>,
+    /// ⚠ Only [`Pending::set_sending`] may change this.
+    pub sending: Option<Sending>,
     pub early_upload: Option<EarlyUpload>,
     pub failures: u32,
+    /// Of its last failure: whether only a person can end it, how many [urgings](Order::urgings) it answered, and when a
+    /// closed state is tried again without one.
+    pub is_refused: bool,
+    pub failed_after: u64,
+    pub retry_at: Duration,
     /// Whether a conflict has given it another path.
     pub is_displaced: bool,
     /// Whether it is as an earlier mount left it.
@@ -46,6 +54,14 @@ pub struct Entry {
     /// Whether its save decides the rename of a new folder, and so is sent though its path is frozen.
     pub claims_a_name: bool,
     pub waiters: Vec<Waiter>,
+}
+
+/// The attempt that is under way.
+pub struct Sending {
+    /// Ends it, unless its request has left.
+    pub cancel: CancellationToken,
+    /// The last close that it holds, or 0.
+    pub last_place: u64,
 }
 
 /// Someone who waits until Keel has a revision.
@@ -83,11 +99,11 @@ impl Paths {
 
 impl Pending {
     /// `changes` must be those that the log has.
-    pub fn new(log: Log, changes: Vec<(Token, Change)>, now: Duration) -> Self {
-        let (entries, saves, removals, queue, holds) = Default::default();
-        let mut pending = Self { log, entries, saves, removals, queue, holds, is_closed: false };
-        for (token, change) in changes {
-            pending.apply(token, Event::Begun(change), now);
+    pub fn new(log: Log, changes: impl Iterator<Item = ((Token, Change), Closes)>, now: Duration) -> Self {
+        let (entries, saves, removals, queue, holds, order) = Default::default();
+        let mut pending = Self { log, entries, saves, removals, queue, holds, order, is_closed: false };
+        for ((token, change), closes) in changes {
+            closes.events(&change).into_iter().for_each(|event| pending.apply(token, event, now));
             pending.entry(token).is_inherited = true;
             pending.schedule(token, now);
         }
@@ -110,6 +126,10 @@ impl Pending {
 
     pub fn entry(&mut self, token: Token) -> &mut Entry {
         self.entries.get_mut(&token).expect("the change has not ended")
+    }
+
+    pub fn entries_mut(&mut self) -> impl Iterator<Item = &mut Entry> {
+        self.entries.values_mut()
     }
 
     pub fn saves(&self) -> &Paths {
@@ -137,21 +157,106 @@ impl Pending {
         Ok(())
     }
 
+    /// Gives a change's present state a place, unless it has one. `close` cannot fail, so on a full disk the order lasts only
+    /// as long as this mount.
+    pub fn note_close(&mut self, token: Token, now: Duration) {
+        let Entry { change, closes, .. } = self.entry(token);
+        if closes.unsaved().back().is_none_or(|close| close.revision < change.revision) {
+            let event = Event::Closed(self.number_for(token));
+            if self.record(vec![(token, event.clone())], now).is_err() {
+                self.apply(token, event, now);
+            }
+        }
+    }
+
+    /// The number for a change's next close. If its last is at the end of the line and is not being sent, the next takes that
+    /// place.
+    pub fn number_for(&self, token: Token) -> u64 {
+        let sent = self.get(token).and_then(|entry| entry.sending.as_ref()).map_or(0, |it| it.last_place);
+        match self.order.within(..).next_back() {
+            Some((number, last)) if last == token && number > sent => number,
+            _ => self.order.last() + 1,
+        }
+    }
+
+    /// The event that comes before an edit of this change, if any file has been closed since its last.
+    pub fn follows(&self, token: Token) -> Option<(Token, Event)> {
+        let before = self.get(token).map_or(0, |entry| entry.closes.follows);
+        (before < self.order.last()).then(|| (token, Event::Follows(self.order.last())))
+    }
+
+    /// The places of other changes behind this one's first.
+    pub fn behind(&self, token: Token) -> impl Iterator<Item = (u64, Token)> {
+        let first = self.get(token).and_then(|entry| entry.closes.first_number());
+        self.order.within(first.unwrap_or(u64::MAX)..).filter(move |(_, other)| *other != token)
+    }
+
+    pub fn set_sending(&mut self, token: Token, sending: Option<Sending>) {
+        self.leave_idle(token);
+        let entry = self.entries.get_mut(&token).expect("the change has not ended");
+        if let Some(ended) = std::mem::replace(&mut entry.sending, sending) {
+            for close in entry.closes.unsaved().iter().take_while(|close| close.number <= ended.last_place) {
+                self.order.set_progress(close.number, Progress::Unsent);
+            }
+        }
+        self.join_idle(token);
+    }
+
+    fn leave_idle(&mut self, token: Token) {
+        if let Some(number) = self.get(token).and_then(|entry| entry.closes.first_number()) {
+            self.order.remove_idle(number, token);
+        }
+    }
+
+    fn join_idle(&mut self, token: Token) {
+        let idle = self.get(token).filter(|entry| entry.sending.is_none());
+        if let Some(number) = idle.and_then(|entry| entry.closes.first_number()) {
+            self.order.add_idle(number, token);
+        }
+    }
+
+    /// Brings the line up to date with an event that has yet to be applied to its change.
+    fn move_places(&mut self, token: Token, event: &Event, now: Duration) {
+        let (Some(entry), order) = (self.entries.get(&token), &mut self.order) else { return };
+        let closes = entry.closes.unsaved().iter();
+        match *event {
+            Event::Ended | Event::Skipped => closes.for_each(|close| order.remove(close.number)),
+            Event::Saved { revision, .. } => closes
+                .take_while(|close| close.revision <= revision)
+                .for_each(|close| order.remove(close.number)),
+            Event::Advanced(number) => {
+                entry.closes.last_number().into_iter().for_each(|last| order.remove(last));
+                order.add(number, token, now);
+            }
+            Event::Closed(number) => order.add(number, token, now),
+            Event::Follows(number) => order.note_number(number),
+            _ => {}
+        }
+        // Whoever waits may now get only this later state.
+        if let (Event::Closed(number) | Event::Follows(number), false) = (event, entry.waiters.is_empty()) {
+            order.hasten(*number);
+        }
+    }
+
     pub fn log(&self) -> &Log {
         &self.log
     }
 
     pub fn rewrite_log(&mut self) -> std::io::Result<()> {
-        self.log.rewrite(self.entries.iter().map(|(token, entry)| (*token, &entry.change)))
+        self.log.rewrite(self.entries.iter().map(|(token, entry)| (*token, &entry.change, &entry.closes)))
     }
 
     fn apply(&mut self, token: Token, event: Event, now: Duration) {
-        let is_reindexed =
-            matches!(event, Event::Begun(_) | Event::Removed | Event::Redirected { .. } | Event::Ended);
+        let is_reindexed = matches!(
+            event,
+            Event::Begun(_) | Event::Removed | Event::Replaced(..) | Event::Redirected { .. } | Event::Ended
+        );
         if is_reindexed && let Some(Entry { change, .. }) = self.entries.get(&token) {
             let paths = if change.is_removal { &mut self.removals } else { &mut self.saves };
             paths.0.remove(&(change.path.clone(), token));
         }
+        self.leave_idle(token);
+        self.move_places(token, &event, now);
         match event {
             Event::Begun(change) => _ = self.entries.insert(token, Entry::new(change, now)),
             Event::Ended => {
@@ -162,9 +267,11 @@ impl Pending {
             event => {
                 let entry = self.entry(token);
                 entry.early_upload.take_if(|upload| !upload.outlasts(&event));
+                entry.closes.apply(&event, &entry.change);
                 entry.change.apply(event);
             }
         }
+        self.join_idle(token);
         if is_reindexed && let Some(Entry { change, .. }) = self.entries.get(&token) {
             let paths = if change.is_removal { &mut self.removals } else { &mut self.saves };
             paths.0.insert((change.path.clone(), token));
@@ -196,9 +303,20 @@ impl Pending {
         if *is_removal {
             path.ends_with('/') && self.removals.below(path).any(|(other, _)| other != path)
         } else {
-            self.removals.has(path)
-                || folders_of(path).any(|folder| self.removals.has(&folder[..folder.len() - 1]))
+            self.removals_in_the_way(path).next().is_some()
         }
+    }
+
+    /// The same for the close of this number. A removal that came after that waits for it instead.
+    pub fn follows_a_removal(&self, path: &str, number: u64) -> bool {
+        self.removals_in_the_way(path).any(|removal| removal.closes.follows < number)
+    }
+
+    /// The removals of this path, and of files that had the names of its folders.
+    pub fn removals_in_the_way<'a>(&'a self, path: &'a str) -> impl Iterator<Item = &'a Entry> {
+        let names = folders_of(path).map(|folder| &folder[..folder.len() - 1]).chain([path]);
+        let names = names.filter(|_| !self.removals.0.is_empty());
+        names.flat_map(|name| self.removals.at(name)).filter_map(|token| self.get(token))
     }
 
     /// The changes that wait for the removal of this path, directly or through the removal of a folder.
@@ -261,6 +379,10 @@ impl Entry {
         let (inode, due, sending, failures, is_displaced, is_inherited, waiters) = Default::default();
         Self {
             change,
+            closes: Closes::default(),
+            is_refused: false,
+            failed_after: 0,
+            retry_at: Duration::ZERO,
             inode,
             since,
             due,
@@ -272,6 +394,11 @@ impl Entry {
             claims_a_name: false,
             waiters,
         }
+    }
+
+    /// Whether Keel has never had it, and no save of it can apply.
+    pub fn is_unsent(&self) -> bool {
+        self.change.replaces.is_none() && self.change.in_doubt.is_empty() && self.sending.is_none()
     }
 
     pub fn answer(&mut self, result: &Result<()>, is_answered: impl Fn(&Waiter) -> bool) {

@@ -60,7 +60,22 @@ pub fn is_of_leases(path: &str) -> bool {
 }
 
 /// Bytes that are on a path's ring, in a form that only the [`Remote`] knows.
-pub type Uploaded = Box<dyn Any + Send>;
+pub type Uploaded = Arc<dyn Any + Send + Sync>;
+
+/// An update that has been sent, in a form that only the [`Remote`] knows.
+pub type Request = Arc<dyn Any + Send + Sync>;
+
+/// An update's part in a run that applies in one order.
+pub struct Turn<'a> {
+    /// Unless this has applied, the update fails with [`Error::Early`](crate::Error::Early).
+    pub after: Option<Request>,
+    /// Is called once the update has left, so that the next can.
+    pub on_sent: &'a (dyn Fn(Request) + Sync),
+}
+
+impl Turn<'_> {
+    pub const ANY: Self = Self { after: None, on_sent: &|_| {} };
+}
 
 pub struct Save<'a> {
     pub path: &'a str,
@@ -68,7 +83,7 @@ pub struct Save<'a> {
     pub replaces: VersionNumber,
     pub attributes: Attributes,
     pub contents: &'a Contents,
-    /// All of those contents, if they have been uploaded.
+    /// All of those contents, if they have been [prepared](Remote::prepare).
     pub uploaded: Option<Uploaded>,
     pub label: Option<Label>,
 }
@@ -108,9 +123,15 @@ pub trait Remote: Send + Sync + 'static {
     /// Puts bytes on a path's ring. That changes no file, and shows no name.
     async fn upload(&self, path: &str, pieces: BoxStream<'static, Result<Bytes>>) -> Result<Uploaded>;
 
-    async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)>;
+    /// Does all that a save of these contents needs before its request can leave. They may have been uploaded.
+    async fn prepare(&self, path: &str, contents: &Contents, uploaded: Option<Uploaded>) -> Result<Uploaded>;
 
-    async fn remove(&self, path: &str, version: VersionNumber) -> Result<()>;
+    /// Whether an update of `later` can name one of `earlier`, which takes one ring.
+    fn can_follow(&self, earlier: &str, later: &str) -> bool;
+
+    async fn save(&self, save: Save<'_>, turn: Turn<'_>) -> Result<(VersionNumber, Content)>;
+
+    async fn remove(&self, path: &str, version: VersionNumber, turn: Turn<'_>) -> Result<()>;
 
     /// As [`Self::round`], for the leases.
     async fn round_of_leases(&self) -> Result<()>;

@@ -112,6 +112,35 @@ fn ordinary_programs_work_in_a_project_of_two_rings() {
 }
 
 #[test]
+fn another_mount_finds_a_jobs_output_once_it_sees_its_marker_in_any_ring() {
+    run(r#"
+        keel project create vault --private --no-recovery-key; head -c 30000000 /dev/urandom > bytes
+        job() {
+          mkdir a/a$1 a/z$1; sync a; soon test -e b/z$1
+          (until test -e b/z$1/done; do test ! -e b/a$1/none; done; cmp bytes b/a$1/out) & reader=$!
+          cat bytes > a/a$1/out; (cd a/z$1; eval "$2"); wait $reader
+        }
+        for project in vault demo; do
+          test $project = vault || keel admin split --at demo/m --yes
+          keel mount -b keel://$project a; keel mount -b --site tokyo keel://$project b
+          job 1 'touch done'; job 2 'mkdir done'; job 3 'ln -s . done'; job 4 '(set -C; : > done)'
+          job 5 'touch done; chmod 400 ../a5/out'; keel unmount a; keel unmount b
+        done"#);
+}
+
+#[test]
+fn a_refused_file_keeps_its_source_and_its_marker_back_through_a_kill_until_it_is_skipped() {
+    run(r#"
+        head -c 3000000 /dev/urandom | keel cp - keel://demo/reads; keel project set demo --quota 5MB --yes
+        start keel://demo m; gzip m/reads; touch m/done; exits 1 quota sync m/done; kill -9 $pid; wait $pid || true
+        keel mount -b keel://demo m; exits 1 quota sync m/done; exits 0 'wait for keel://demo/reads.gz' keel pending
+        keel verify keel://demo/reads; exits 3 '' keel cat keel://demo/done
+        keel pending --skip-refused; soon keel cat keel://demo/done; exits 1 quota sync m
+        keel project set demo --quota unlimited; keel unmount m; keel cat keel://demo/reads.gz | gzip -t
+        exits 3 '' keel cat keel://demo/reads"#);
+}
+
+#[test]
 fn pending_files_are_copied_out_after_their_project_is_removed() {
     run(r#"
         keel project create vault --private --no-recovery-key; echo old | keel cp - keel://vault/log; keel project set vault --quota 1B

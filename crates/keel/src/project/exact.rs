@@ -49,6 +49,8 @@ pub struct Round {
     pub is_recovered: bool,
     /// Whether the project has more than one ring.
     pub is_split: bool,
+    /// Whether the folder itself has.
+    pub spans_rings: bool,
     /// The time by the clock of the folder's last ring, in seconds since 1970.
     pub seconds: i64,
 }
@@ -197,6 +199,7 @@ impl Exact {
                 next = (end.project == id && end.path.starts_with(folder)).then(|| end.path.clone());
                 rings.insert(path);
             }
+            round.spans_rings = rings.len() > 1;
             *self.rings.lock() = rings;
             Ok(round)
         };

@@ -35,7 +35,8 @@ pub struct Change {
     pub is_removal: bool,
     /// Counts the user's changes.
     pub revision: u64,
-    /// The saves that may have applied, or may yet. All name one version to replace, so at most one does.
+    /// The saves that may have applied, or may yet. Each names the version that it replaces, and those that apply do so in
+    /// the order of their revisions.
     pub in_doubt: Vec<Attempt>,
     /// Why the last attempt failed.
     pub trouble: Option<String>,
@@ -68,6 +69,16 @@ pub enum Event {
     },
     Failed(String),
     Ended,
+    /// The edits that come next began after the mount's close of this number.
+    Follows(u64),
+    /// The present state must be in Keel before all that follows this number. See [`Closes`](super::Closes).
+    Closed(u64),
+    /// The last close takes this earlier number, of a file that was removed.
+    Advanced(u64),
+    /// No close so far holds anything back.
+    Skipped,
+    /// A file that was never sent has taken the name of this one, or of this removal.
+    Replaced(Contents, Attributes),
 }
 
 impl Change {
@@ -113,10 +124,15 @@ impl Change {
             Event::Saved { revision, number, content } => {
                 self.contents.rebase(Source { path: self.path.clone(), content }, revision);
                 (self.replaces, self.trouble) = (Some(number), None);
-                self.in_doubt.clear();
+                self.in_doubt.retain(|attempt| attempt.revision > revision);
             }
             Event::Failed(why) => self.trouble = Some(why),
-            Event::Ended => {}
+            Event::Replaced(contents, attributes) => {
+                self.revision += 1;
+                self.contents.replace(contents, self.revision);
+                (self.attributes, self.is_removal) = (attributes, false);
+            }
+            Event::Ended | Event::Follows(_) | Event::Closed(_) | Event::Advanced(_) | Event::Skipped => {}
         }
     }
 }

@@ -122,6 +122,12 @@ impl Contents {
         self.size = size;
     }
 
+    /// Takes the bytes of a file that has no source, as if they were all written at this revision.
+    pub fn replace(&mut self, other: Self, revision: u64) {
+        (self.size, self.extents) = (other.size, other.extents);
+        self.extents.values_mut().for_each(|extent| extent.revision = revision);
+    }
+
     /// Takes as its source the content that was saved at this revision, and keeps what was written since.
     pub fn rebase(&mut self, source: Source, revision: u64) {
         self.source = Some(source);

@@ -15,10 +15,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::change::{Change, Event, Token};
+use super::closes::Closes;
 use super::spool::{Run, Spool};
 
 const NAME: &str = "log";
-const HEADER: &[u8] = b"keel mount log 1\n";
+const HEADER: &[u8] = b"keel mount log 2\n";
+/// That format has the same frames, and no event that tells of an order.
+const FIRST_HEADER: &[u8] = b"keel mount log 1\n";
 const BEFORE_FORMAT: &str = "keel mount log ";
 
 /// The log is rewritten once it has doubled and grown by this much.
@@ -41,6 +44,8 @@ struct LogFile {
 #[derive(Default)]
 pub struct Recovered {
     pub changes: Vec<(Token, Change)>,
+    /// Those of each of `changes`.
+    pub closes: Vec<Closes>,
     /// The paths whose latest writes are not on the disk.
     pub cut_short: Vec<String>,
 }
@@ -48,7 +53,8 @@ pub struct Recovered {
 impl Log {
     pub fn open(folder: &Path, spool: &Spool) -> io::Result<(Self, Recovered)> {
         let recovered = Self::recover(folder, spool)?;
-        let changes = recovered.changes.iter().map(|(token, change)| (*token, change));
+        let changes =
+            recovered.changes.iter().zip(&recovered.closes).map(|((token, it), closes)| (*token, it, closes));
         Ok((Self::create(folder.join(NAME), changes)?, recovered))
     }
 
@@ -56,23 +62,29 @@ impl Log {
     pub fn recover(folder: &Path, spool: &Spool) -> io::Result<Recovered> {
         let mut recovered = Recovered::default();
         for (token, mut events) in read(folder)? {
-            for event in &mut events {
-                match event {
-                    Event::Begun(change) => change.contents.runs().for_each(|run| spool.attach(run)),
-                    Event::Written { run, .. } => spool.attach(run),
-                    _ => {}
+            events.iter_mut().flat_map(runs_of).for_each(|run| spool.attach(run));
+            let (count, path) = (events.len(), replay(&events).map(|(change, _)| change.path));
+            if let Some((change, mut closes)) = last_intact_state(&mut events)? {
+                // An earlier state may need bytes that the last does not.
+                if closes.has_later_bytes()
+                    && !broken_runs(closes.events(&change).iter_mut().flat_map(runs_of))?.is_empty()
+                {
+                    closes.apply(&Event::Skipped, &change);
                 }
+                recovered.changes.push((token, change));
+                recovered.closes.push(closes);
             }
-            let (count, path) = (events.len(), replay(&events).map(|change| change.path));
-            recovered.changes.extend(last_intact_state(&mut events)?.map(|change| (token, change)));
             recovered.cut_short.extend(path.filter(|_| events.len() < count));
         }
         Ok(recovered)
     }
 
     /// The changes in a log that a mount may be writing.
-    pub fn peek(folder: &Path) -> io::Result<Vec<Change>> {
-        Ok(Vec::from_iter(read(folder)?.values().filter_map(|events| replay(events))))
+    pub fn peek(folder: &Path) -> io::Result<Vec<(Token, Change, Closes)>> {
+        let all = read(folder)?.into_iter();
+        Ok(Vec::from_iter(
+            all.filter_map(|(token, events)| replay(&events).map(|(it, closes)| (token, it, closes))),
+        ))
     }
 
     /// A frame that was written in part is overwritten by the next.
@@ -112,15 +124,23 @@ impl Log {
     }
 
     /// Replaces the log with one that has only these changes.
-    pub fn rewrite<'a>(&mut self, changes: impl Iterator<Item = (Token, &'a Change)>) -> io::Result<()> {
+    pub fn rewrite<'a>(
+        &mut self,
+        changes: impl Iterator<Item = (Token, &'a Change, &'a Closes)>,
+    ) -> io::Result<()> {
         self.rewritten_length = self.length;
         Self::create(self.path.clone(), changes).map(|log| *self = log)
     }
 
-    fn create<'a>(path: PathBuf, changes: impl Iterator<Item = (Token, &'a Change)>) -> io::Result<Self> {
+    fn create<'a>(
+        path: PathBuf,
+        changes: impl Iterator<Item = (Token, &'a Change, &'a Closes)>,
+    ) -> io::Result<Self> {
         let mut bytes = HEADER.to_vec();
-        for (token, change) in changes {
-            bytes.extend(frame(&[(token, Event::Begun(change.clone()))])?);
+        for (token, change, closes) in changes {
+            bytes.extend(frame(&Vec::from_iter(
+                closes.events(change).into_iter().map(|event| (token, event)),
+            ))?);
         }
         let draft = path.with_extension("new");
         let mut file = File::create(&draft)?;
@@ -148,10 +168,11 @@ fn read(folder: &Path) -> io::Result<BTreeMap<Token, Vec<Event>>> {
     };
     let damaged = || io::Error::other(format!("{} is damaged", path.display()));
     let later = |format| {
-        let why = "which this version of Keel cannot read (it writes format 1)";
+        let why = "which this version of Keel cannot read (it writes format 2)";
         io::Error::other(format!("{} is in format {format}, {why}", path.display()))
     };
-    let mut rest = bytes.strip_prefix(HEADER).ok_or_else(|| format_of(&bytes).map_or_else(damaged, later))?;
+    let frames = bytes.strip_prefix(HEADER).or(bytes.strip_prefix(FIRST_HEADER));
+    let mut rest = frames.ok_or_else(|| format_of(&bytes).map_or_else(damaged, later))?;
     while let Ok((check, body)) = <(u64, Vec<u8>) as borsh::BorshDeserialize>::deserialize(&mut rest)
         && !body.is_empty()
         && crc_fast::crc64_nvme(&body) == check
@@ -171,24 +192,42 @@ fn format_of(log: &[u8]) -> Option<u32> {
     str::from_utf8(line).ok()?.strip_prefix(BEFORE_FORMAT)?.strip_suffix('\n')?.parse().ok()
 }
 
-fn replay(events: &[Event]) -> Option<Change> {
+fn replay(events: &[Event]) -> Option<(Change, Closes)> {
     let [Event::Begun(change), later @ ..] = events else { return None };
-    let mut change = change.clone();
-    later.iter().for_each(|event| change.apply(event.clone()));
-    Some(change)
+    let (mut change, mut closes) = (change.clone(), Closes::default());
+    for event in later {
+        closes.apply(event, &change);
+        change.apply(event.clone());
+    }
+    Some((change, closes))
+}
+
+fn runs_of(event: &mut Event) -> Vec<&mut Run> {
+    match event {
+        Event::Begun(Change { contents, .. }) | Event::Replaced(contents, _) => {
+            Vec::from_iter(contents.runs())
+        }
+        Event::Written { run, .. } => vec![run],
+        _ => Vec::new(),
+    }
+}
+
+fn broken_runs<'a>(runs: impl Iterator<Item = &'a mut Run>) -> io::Result<Vec<Run>> {
+    let (mut checked, mut broken) = (BTreeSet::new(), Vec::new());
+    for run in runs {
+        if checked.insert(run.id()) && !run.is_intact()? {
+            broken.push(run.clone());
+        }
+    }
+    Ok(broken)
 }
 
 /// Drops events from the end until all the bytes of the change are on the disk.
-fn last_intact_state(events: &mut Vec<Event>) -> io::Result<Option<Change>> {
-    while let Some(mut change) = replay(events) {
-        let (mut checked, mut broken) = (BTreeSet::new(), Vec::<Run>::new());
-        for run in change.contents.runs() {
-            if checked.insert(run.id()) && !run.is_intact()? {
-                broken.push(run.clone());
-            }
-        }
+fn last_intact_state(events: &mut Vec<Event>) -> io::Result<Option<(Change, Closes)>> {
+    while let Some((mut change, closes)) = replay(events) {
+        let broken = broken_runs(change.contents.runs())?;
         if broken.is_empty() {
-            return Ok(Some(change));
+            return Ok(Some((change, closes)));
         }
         let mut kept = 0;
         for (index, event) in events.iter().enumerate() {

@@ -8,10 +8,12 @@
 //! | `notices` | what the user has yet to be told |
 //! | `moving-*` | the renames of folders that are under way |
 //! | `failed-*` | the changes for which `fsync` fails |
+//! | `skipped` | the changes that the user lets later ones pass, if Keel refuses them |
 //! | `lockless`, `owner-*` | what stands for that lock on a disk that has none |
 //! | `unmounted` | empty. It tells the running mount to end. |
 
 mod change;
+mod closes;
 mod contents;
 mod failures;
 mod log;
@@ -29,6 +31,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use change::{Attempt, Change, Event, Token};
+pub use closes::Closes;
 pub(crate) use contents::{Contents, Plan, Reader, Source};
 pub use failures::{Failures, Undismissed};
 pub use log::Log;
@@ -38,6 +41,7 @@ pub use spool::Spool;
 
 const ABOUT: &str = "about";
 const NOTICES: &str = "notices";
+const SKIPPED: &str = "skipped";
 const UNMOUNTED: &str = "unmounted";
 
 #[derive(Clone, Debug)]
@@ -231,12 +235,33 @@ impl Journal {
             moves_to: None,
             trouble,
         };
-        let mut all = Vec::from_iter(Log::peek(&self.folder)?.into_iter().map(unsaved));
+        let mut all =
+            Vec::from_iter(Log::peek(&self.folder)?.into_iter().map(|(_, change, _)| unsaved(change)));
         let moving =
             |Move { from, to, .. }| Unsaved { path: from, size: None, moves_to: Some(to), trouble: None };
         all.extend(Move::all(&self.folder)?.into_iter().map(moving));
         all.sort();
         Ok(all)
+    }
+
+    /// The path of the change that others wait for, if its last attempt has failed.
+    pub fn obstacle(&self) -> io::Result<Option<String>> {
+        let changes = Log::peek(&self.folder)?;
+        let failed = changes.iter().filter(|(_, change, _)| change.trouble.is_some());
+        let first =
+            failed.filter_map(|(token, change, closes)| Some((closes.first_number()?, token, change)));
+        let Some((number, token, change)) = first.min_by_key(|(number, ..)| *number) else { return Ok(None) };
+        let is_alone = !change.is_removal
+            && changes.iter().all(|(other, _, it)| {
+                other == token || it.last_number().unwrap_or(0).max(it.follows) < number
+            });
+        Ok(if is_alone { None } else { Some(change.path.clone()) })
+    }
+
+    /// Lets later changes pass each that is pending now, if Keel refuses it.
+    pub fn skip_refused(&self) -> io::Result<()> {
+        let tokens = Vec::from_iter(Log::peek(&self.folder)?.into_iter().map(|(token, ..)| token));
+        fs::write(self.folder.join(SKIPPED), borsh::to_vec(&tokens)?)
     }
 
     pub fn notices(&self) -> io::Result<Vec<Notice>> {
@@ -299,6 +324,11 @@ impl Journal {
             Err(TryLockError::Error(error)) => Err(error),
         }
     }
+}
+
+/// See [`Journal::skip_refused`]. A file that is being written counts the next time.
+pub fn skipped_changes(folder: &Path) -> Vec<Token> {
+    fs::read(folder.join(SKIPPED)).and_then(|bytes| borsh::from_slice(&bytes)).unwrap_or_default()
 }
 
 fn files_named(folder: &Path, prefix: &str) -> io::Result<Vec<PathBuf>> {

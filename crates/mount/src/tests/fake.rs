@@ -14,10 +14,11 @@ use futures_util::stream::BoxStream;
 use keel::exact::{Content, News, Renaming, Round};
 use keel::{Attributes, Timestamp, VersionNumber};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::journal::{Source, Token};
-use crate::remote::{Holder, Item, Label, Reader, Remote, Save, Stored, Uploaded};
+use crate::journal::{Contents, Source, Token};
+use crate::remote::{Holder, Item, Label, Reader, Remote, Save, Stored, Turn, Uploaded};
 use crate::{Error, Result};
 
 #[derive(Default)]
@@ -37,12 +38,16 @@ pub struct Store {
     pub failure_to_list: Option<Error>,
     /// A save of more bytes than this is refused.
     pub most_bytes: Option<usize>,
+    /// How long an upload takes.
+    pub millis_a_byte: u64,
     /// Whether every save is refused.
     pub is_full: bool,
     /// How many files one request moves. If this is set, a move too may lose its answer.
     pub most_moves: Option<usize>,
     /// The first path of a second ring.
     pub split_at: Option<&'static str>,
+    /// Whether the rings are too old for an update to name another.
+    pub keeps_no_order: bool,
     /// The paths whose old versions are gone, with their labels and their bytes.
     pub collected: BTreeSet<String>,
     pub reads: usize,
@@ -72,6 +77,9 @@ type Lease = (VersionNumber, Option<(Holder, Timestamp)>);
 /// An update: each path with the version that must be its latest, and what its next is made from.
 type Update = Vec<(String, VersionNumber, Next)>;
 
+/// Whether a request has applied, once it has arrived.
+type Fate = watch::Receiver<Option<bool>>;
+
 enum Next {
     Save(Content, Attributes, Option<Label>),
     CopyOf(String),
@@ -83,6 +91,12 @@ impl Store {
     pub fn live(&self) -> BTreeMap<String, Vec<u8>> {
         let all = self.at(u64::MAX, "").into_iter();
         all.map(|(path, stored)| (path, self.chunks[&stored.content].to_vec())).collect()
+    }
+
+    /// What [`Self::live`] gave after each update.
+    pub fn states(&self) -> impl Iterator<Item = BTreeMap<String, Vec<u8>>> {
+        let bytes = |(path, stored): (String, Stored)| (path, self.chunks[&stored.content].to_vec());
+        (1..=self.height).map(move |height| self.at(height, "").into_iter().map(bytes).collect())
     }
 
     /// Saves a version again, with its labels, as `keel restore` and `keel cp` do.
@@ -169,6 +183,10 @@ impl Fake {
 
     async fn pause(&self, millis: Range<u64>) {
         sleep(Duration::from_millis(fastrand::u64(millis))).await;
+        self.stop_if_killed().await;
+    }
+
+    async fn stop_if_killed(&self) {
         if self.is_killed.load(Relaxed) {
             std::future::pending::<()>().await;
         }
@@ -185,17 +203,31 @@ impl Fake {
     }
 
     async fn update(&self, update: Update, may_be_lost: bool) -> Result<()> {
-        self.pause(1..2).await;
+        self.update_in_turn(update, may_be_lost, Turn::ANY).await
+    }
+
+    async fn update_in_turn(&self, update: Update, may_be_lost: bool, turn: Turn<'_>) -> Result<()> {
+        self.stop_if_killed().await;
         self.store.lock().updates += 1;
         self.store.lock().failure.clone().map_or(Ok(()), Err)?;
         let is_lost = may_be_lost && self.store.lock().loses_answers && fastrand::u8(..5) == 0;
         let (store, most) =
             (self.store.clone(), if is_lost { [100, 1000, 60_000][fastrand::usize(..3)] } else { 100 });
+        let mut earlier = turn.after.map(|request| request.downcast_ref::<Fate>().unwrap().clone());
+        let may_overtake = self.store.lock().loses_answers && fastrand::u8(..5) == 0;
+        let (fate, request) = watch::channel(None);
         let sent = tokio::spawn(async move {
             sleep(Duration::from_millis(fastrand::u64(50..most))).await;
+            if let Some(earlier) = earlier.as_mut().filter(|_| !may_overtake) {
+                _ = tokio::time::timeout(Duration::from_millis(100), earlier.wait_for(Option::is_some)).await;
+            }
             let mut store = store.lock();
-            (store.apply(update), store.height)
+            let is_early = earlier.is_some_and(|earlier| *earlier.borrow() != Some(true));
+            let result = if is_early { Err(Error::Early) } else { store.apply(update) };
+            fate.send_replace(Some(result.is_ok()));
+            (result, store.height)
         });
+        (turn.on_sent)(Arc::new(request));
         if is_lost {
             self.pause(1..300).await;
             return Err(Error::Unavailable("no answer".into()));
@@ -297,14 +329,29 @@ impl Remote for Fake {
     }
 
     async fn upload(&self, _: &str, pieces: BoxStream<'static, Result<Bytes>>) -> Result<Uploaded> {
-        Ok(Box::new(Bytes::from(pieces.try_collect::<Vec<_>>().await?.concat())))
+        Ok(Arc::new(Bytes::from(pieces.try_collect::<Vec<_>>().await?.concat())))
     }
 
-    async fn save(&self, save: Save<'_>) -> Result<(VersionNumber, Content)> {
+    async fn prepare(&self, _: &str, contents: &Contents, uploaded: Option<Uploaded>) -> Result<Uploaded> {
         self.pause(1..30).await;
-        let source = save.contents.source().map(|source| self.open(source));
-        let bytes = save.contents.plan(0..u64::MAX).read(source.as_ref()).await?;
-        let bytes = save.uploaded.map_or(bytes, |uploaded| *uploaded.downcast().unwrap());
+        let source = contents.source().map(|source| self.open(source));
+        let bytes = contents.plan(0..u64::MAX).read(source.as_ref()).await?;
+        let millis = self.store.lock().millis_a_byte * bytes.len() as u64;
+        self.pause(millis..millis + 1).await;
+        Ok(uploaded.unwrap_or(Arc::new(bytes)))
+    }
+
+    fn can_follow(&self, earlier: &str, later: &str) -> bool {
+        let store = self.store.lock();
+        !store.keeps_no_order && store.split_at.is_none_or(|first| (earlier >= first) == (later >= first))
+    }
+
+    async fn save(&self, save: Save<'_>, turn: Turn<'_>) -> Result<(VersionNumber, Content)> {
+        let uploaded = match save.uploaded {
+            Some(uploaded) => uploaded,
+            None => self.prepare(save.path, save.contents, None).await?,
+        };
+        let bytes = uploaded.downcast_ref::<Bytes>().unwrap().clone();
         let is_full = self.store.lock().is_full;
         if is_full || self.store.lock().most_bytes.is_some_and(|most| bytes.len() > most) {
             return Err(Error::Refused(rustix::io::Errno::DQUOT, "full".into()));
@@ -314,12 +361,13 @@ impl Remote for Fake {
         let is_first = self.store.lock().has_first_labels;
         let label = save.label.map(|it| Label { replaces: it.replaces.filter(|_| !is_first), ..it });
         let next = Next::Save(content, save.attributes, label);
-        self.update(vec![(save.path.into(), save.replaces, next)], save.label.is_some()).await?;
+        self.update_in_turn(vec![(save.path.into(), save.replaces, next)], save.label.is_some(), turn)
+            .await?;
         Ok((VersionNumber(save.replaces.0 + 1), content))
     }
 
-    async fn remove(&self, path: &str, version: VersionNumber) -> Result<()> {
-        self.update(vec![(path.into(), version, Next::Delete)], true).await
+    async fn remove(&self, path: &str, version: VersionNumber, turn: Turn<'_>) -> Result<()> {
+        self.update_in_turn(vec![(path.into(), version, Next::Delete)], true, turn).await
     }
 
     async fn round_of_leases(&self) -> Result<()> {

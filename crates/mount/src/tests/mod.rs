@@ -6,6 +6,7 @@ mod journal;
 mod links;
 mod locks;
 mod model;
+mod order;
 mod overwrites;
 mod renames;
 mod shares;

@@ -66,6 +66,7 @@ impl EarlyUpload {
                 *from >= self.progress.taken.load(Relaxed)
             }
             Event::Described(_) | Event::Sent(_) | Event::Failed(_) => true,
+            Event::Follows(_) | Event::Closed(_) | Event::Advanced(_) | Event::Skipped => true,
             _ => false,
         }
     }

@@ -9,10 +9,10 @@ use keel::{Attributes, Timestamp};
 use rustix::io::Errno;
 
 use super::early::EARLY_BYTES;
-use super::sending::SETTLE;
 use super::{Stat, State, Volume};
 use crate::basis::Known;
 use crate::journal::{Attempt, Contents, Event, Plan, Source, Token};
+use crate::order::SETTLE;
 use crate::remote::Reader;
 use crate::tree::{Inode, Standing, wall_time};
 use crate::{Error, Result};
@@ -63,7 +63,10 @@ impl Volume {
             }
         }
         if let Some(token) = node.token.filter(|_| writes && node.writers == 0) {
-            self.schedule(pending, token, self.remote.now() + SETTLE);
+            let token = pending.take_over_removal(token, self.remote.now()).unwrap_or(token);
+            node.token = Some(token);
+            pending.note_close(token, self.remote.now());
+            self.work.notify_one();
         }
         tree.drop_if_unused(inode);
     }
@@ -164,8 +167,15 @@ impl Volume {
                 Some(entry) => entry.is_inherited.then_some(Event::Sent(Attempt::FORGOTTEN)),
                 None => Some(Event::Begun(node.new_change())),
             };
-            pending
-                .record(Vec::from_iter(first.into_iter().chain(events).map(|event| (token, event))), now)?;
+            let mut all = Vec::from_iter(first.map(|event| (token, event)));
+            all.extend(pending.follows(token));
+            all.extend(events.into_iter().map(|event| (token, event)));
+            // A file that is changed by its name, as by `truncate` or `touch`, is finished at once.
+            if node.writers == 0 && node.folder.is_none() {
+                all.push((token, Event::Closed(pending.number_for(token))));
+                self.work.notify_one();
+            }
+            pending.record(all, now)?;
             let entry = pending.entry(token);
             entry.is_inherited = false;
             (entry.inode, node.attributes) = (Some(inode), entry.change.attributes);

@@ -12,8 +12,13 @@ pub struct Frozen<'a> {
 }
 
 impl Volume {
-    /// Freezes a folder of which nothing has been sent, so that it stays so.
-    pub(super) async fn freeze_if_held(&self, folder: &str) -> Result<Option<Frozen<'_>>> {
+    /// Freezes a folder of which nothing has been sent, so that it stays so, unless that would [break the order](crate::order)
+    /// under its new name. Also returns the last close that comes before all of its own.
+    pub(super) async fn freeze_if_held(
+        &self,
+        folder: &str,
+        new_name: &str,
+    ) -> Result<Option<(Frozen<'_>, u64)>> {
         let path = folder.trim_end_matches('/');
         // Other saves may wait for the removal of what had its name before.
         let removals = {
@@ -23,9 +28,11 @@ impl Volume {
         };
         self.flush(removals).await.or_else(Error::unless_conflict)?;
         let mut state = self.state.lock();
-        Ok(state.pending.is_held(folder).then(|| {
+        let last =
+            state.pending.last_before_folder(folder, new_name).filter(|_| state.pending.is_held(folder));
+        Ok(last.map(|last| {
             state.frozen.push(path.into());
-            Frozen { volume: self, paths: vec![path.into()] }
+            (Frozen { volume: self, paths: vec![path.into()] }, last)
         }))
     }
 
@@ -53,6 +60,8 @@ impl Volume {
                 let state = self.state.lock();
                 let entries =
                     Vec::from_iter(changes(&state).into_iter().filter_map(|it| state.pending.get(it)));
+                // One may wait for the turn of another that is frozen.
+                entries.iter().flat_map(|entry| &entry.sending).for_each(|sending| sending.cancel.cancel());
                 if entries.iter().all(|entry| entry.sending.is_none()) {
                     let is_settled = entries.iter().all(|entry| entry.change.in_doubt.is_empty());
                     drop(state);

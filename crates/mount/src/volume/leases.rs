@@ -403,10 +403,11 @@ impl Volume {
     async fn save_what_was_guarded(self: Arc<Self>, name: String) -> Result<()> {
         let tokens = {
             let state = self.state.lock();
-            let others = state.closed_changes().chain(state.pending.removals().below(""));
-            Vec::from_iter(others.map(|(_, token)| token).chain(state.pending.saves().at(file_of(&name))))
+            let removals = state.pending.removals().below("").map(|(_, token)| token);
+            Vec::from_iter(removals.chain(state.pending.saves().at(file_of(&name))))
         };
-        self.flush(tokens).await.or_else(Error::unless_conflict)
+        let (own, others) = tokio::join!(self.flush(tokens), self.flush_finished());
+        own.or_else(Error::unless_conflict).and(others)
     }
 }
 

@@ -26,6 +26,9 @@ const FEW_NAMES: usize = 256;
 /// Up to this many names of a listing are brought up to date one by one, all at once.
 const FEW_LOOKUPS: usize = 32;
 
+/// A version that is this much older than the last round was saved before that began, however the rings' clocks differ.
+const JUST_SAVED_SECONDS: i64 = 10;
+
 pub struct Listed {
     pub name: String,
     pub inode: Inode,
@@ -82,7 +85,19 @@ impl Volume {
     }
 
     pub(super) fn need_to_show(&self) -> Result<Need> {
-        if self.settings.recency == Recency::Fresh { self.fresh_need() } else { self.usual_need() }
+        if self.settings.recency == Recency::Fresh {
+            return self.fresh_need();
+        }
+        let (mut need, round) = (self.usual_need()?, self.usage());
+        if round.spans_rings && self.settings.recency != Recency::Fixed {
+            // What was saved before a change that has just been shown may be in another ring.
+            let mut state = self.state.lock();
+            if std::mem::take(&mut state.latest_learned) > Some(round.seconds - JUST_SAVED_SECONDS) {
+                state.news_shown_at = self.remote.now();
+            }
+            need.as_of = need.as_of.max(state.news_shown_at);
+        }
+        Ok(need)
     }
 
     /// Makes what the tree has of this name meet a need.
@@ -337,6 +352,13 @@ impl State {
             return Ok(());
         }
         if !agrees {
+            // Nothing tells when a name went, or when a folder came that has no marker.
+            let time = match item.as_ref().and_then(|item| item.stored) {
+                Some(stored) => Some(stored.time.seconds),
+                None if slot.stamp.is_some() => Some(i64::MAX),
+                None => None,
+            };
+            self.latest_learned = self.latest_learned.max(time);
             let kind_before =
                 slot.inode.map(|it| self.tree.node(it).map(|it| it.attributes.kind)).transpose()?;
             let as_of = reading.stamp.as_of();

@@ -3,6 +3,7 @@
 //! Callers must do as the kernel does: change the names of one folder one at a time, pass only inodes that they hold, and
 //! run each call to its end.
 
+mod attempt;
 mod early;
 mod files;
 mod folder_times;
@@ -20,7 +21,9 @@ mod recovery;
 mod rename;
 mod sending;
 mod sync;
+mod turns;
 mod unread;
+mod unsent;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -100,8 +103,7 @@ struct State {
     /// The paths, with no final slash, whose fate Keel is deciding for a caller who waits. Nothing at or below one is
     /// looked up or sent meanwhile.
     frozen: Vec<String>,
-    /// The weight of the attempts that are under way.
-    load: u64,
+    load: sending::Load,
     prefetch: prefetch::Prefetch,
     failures: Failures,
     bases: Bases,
@@ -119,6 +121,10 @@ struct State {
     top_marker: Option<VersionNumber>,
     /// When that marker was last read.
     top_read: Stamp,
+    /// The time of the newest of the others' changes that the tree has taken in since the last call began.
+    latest_learned: Option<i64>,
+    /// When a call last began after one that may have been newer than the last round.
+    news_shown_at: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -148,7 +154,7 @@ impl Volume {
         let spool = Spool::open(journal)?;
         let (log, recovered) = Log::open(journal, &spool)?;
         recovered.cut_short.into_iter().for_each(|path| (settings.tell)(Notice::CutShort { path }));
-        let pending = Pending::new(log, recovered.changes, remote.now());
+        let pending = Pending::new(log, recovered.changes.into_iter().zip(recovered.closes), remote.now());
         let (frozen, load, prefetch, locked, leases, top_marker) = Default::default();
         let state = Mutex::new(State {
             tree,
@@ -167,6 +173,8 @@ impl Volume {
             leases,
             top_marker,
             top_read,
+            latest_learned: None,
+            news_shown_at: Duration::ZERO,
         });
         let (spool, run, (sweeping, naming, work, thawed, unlocked, new_lease, early_uploads)) =
             (Mutex::new(spool), fastrand::u64(..), Default::default());

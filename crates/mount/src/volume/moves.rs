@@ -14,7 +14,7 @@ use super::Volume;
 use super::locks::ASK_EVERY;
 use super::names::RACES;
 use crate::journal::{Attempt, Contents, Event, Move, MovingFile, Notice, Source, Token};
-use crate::remote::{Holder, Label, Save, Stored};
+use crate::remote::{Holder, Label, Save, Stored, Turn};
 use crate::tree::is_within;
 use crate::{Error, Result};
 
@@ -146,7 +146,7 @@ impl Volume {
             // It may still be on its way. This save changes nothing but the version that it needs.
             let contents = &Contents::of(Some(Source { path: path.clone(), content }));
             let save = Save { path, replaces: version, attributes, contents, uploaded: None, label: None };
-            match self.remote.save(save).await {
+            match self.remote.save(save, Turn::ANY).await {
                 Err(Error::Conflict) => {}
                 Err(error) if !error.is_denial() => return Err(error),
                 _ => return Ok(false),
@@ -220,7 +220,7 @@ impl Volume {
                 let label = Label { token: token_of_copy(&file), attempt, replaces: Some(replaces) };
                 self.remote.copy(&file, replaces, label).await?;
             }
-            self.remote.remove(&file.from, file.version).await
+            self.remote.remove(&file.from, file.version, Turn::ANY).await
         };
         steps.await.or_else(Error::unless_conflict)
     }

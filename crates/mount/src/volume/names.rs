@@ -3,10 +3,10 @@
 use keel::{Attributes, Kind};
 use rustix::io::Errno;
 
-use super::sending::SETTLE;
 use super::{Stat, State, Volume};
 use crate::journal::{Change, Contents, Event, Token};
-use crate::remote::{Save, Stored, is_of_leases};
+use crate::order::SETTLE;
+use crate::remote::{Save, Stored, Turn, is_of_leases};
 use crate::tree::{Inode, Node, Standing, folders_of, is_a_name, is_within, name_of, wall_time};
 use crate::{Error, Result};
 
@@ -69,7 +69,13 @@ impl Volume {
         events: Vec<Event>,
     ) -> Result<Stat> {
         let (token, now) = (Token(fastrand::u64(..)), self.remote.now());
-        state.pending.record(Vec::from_iter(events.into_iter().map(|event| (token, event))), now)?;
+        let mut events = Vec::from_iter(events.into_iter().map(|event| (token, event)));
+        events.extend(state.pending.follows(token));
+        if node.attributes.kind == Kind::Link {
+            events.push((token, Event::Closed(state.pending.number_for(token))));
+            self.work.notify_one();
+        }
+        state.pending.record(events, now)?;
         state.pending.extend_holds(&node.path, now);
         if node.folder.is_some() {
             state.pending.hold(node.path.clone(), now);
@@ -84,11 +90,14 @@ impl Volume {
     /// Saves an empty file, unless Keel has one of that name.
     async fn make_in_keel(&self, parent: Inode, mut node: Node) -> Result<Stat> {
         let (path, attributes) = (node.path.clone(), node.attributes);
+        let follows = self.state.lock().pending.order.last();
         let _frozen = self.flush_and_freeze(&[&path]).await?;
         let stamp = self.freshness.for_update();
         let save = async {
-            for _ in 0..RACES {
+            let (mut races, mut refused) = (0, None);
+            while races < RACES {
                 let (replaces, false) = self.remote.latest(&path).await? else { break };
+                let after = self.turn(follows + 1, &path, refused.as_ref()).await.request;
                 let save = Save {
                     path: &path,
                     replaces,
@@ -97,15 +106,20 @@ impl Volume {
                     uploaded: None,
                     label: None,
                 };
-                match self.remote.save(save).await {
-                    Err(Error::Conflict) => {}
+                match self.remote.save(save, Turn { after: after.clone(), ..Turn::ANY }).await {
+                    Err(Error::Conflict) => races += 1,
+                    Err(Error::Early) => refused = after,
                     Ok(saved) => return self.report_namesakes(&path).await.map(|()| saved),
                     error => return error,
                 }
             }
             Err(Errno::EXIST.into())
         };
-        let saved = save.await;
+        let saved = tokio::select! {
+            biased;
+            Err(error) = self.flush_closes(follows) => Err(error),
+            saved = save => saved,
+        };
         let mut state = self.state.lock();
         state.tree.note_update(&path, None);
         let (number, content) = saved?;
@@ -180,18 +194,15 @@ impl Volume {
         // A folder that is not held may be in Keel by its files alone, so its removal hides it until those are gone.
         let may_be_in_keel = change.replaces.is_some()
             || !change.in_doubt.is_empty()
-            || (node.folder.is_some() && !state.pending.is_held(&node.path));
-        events.push((token, if may_be_in_keel { Event::Removed } else { Event::Ended }));
+            || (node.folder.is_some()
+                && (!state.pending.is_held(&node.path)
+                    || state.pending.removals().below(&node.path).next().is_some()));
+        events.extend(state.pending.events_of_removal(token, may_be_in_keel));
         state.pending.record(events, now)?;
         state.pending.drop_hold(&change.path);
         state.bases.follow_removal(&change.path);
         state.crossings.remove(&change.path);
-        if may_be_in_keel {
-            let entry = state.pending.entry(token);
-            entry.inode = None;
-            entry.sending.iter().for_each(|attempt| attempt.cancel());
-            self.schedule(&mut state.pending, token, now);
-        }
+        self.after_removal(state, token);
         state.unlink(inode, change)
     }
 
@@ -205,7 +216,8 @@ impl Volume {
             let (token, now) = (Token(fastrand::u64(..)), self.remote.now());
             let marker = Change { revision: Change::UNASKED, ..node.new_change() };
             // The name is gone whether or not this can be recorded.
-            if state.pending.record(vec![(token, Event::Begun(marker))], now).is_ok() {
+            let events = [(token, Event::Begun(marker))].into_iter().chain(state.pending.follows(token));
+            if state.pending.record(Vec::from_iter(events), now).is_ok() {
                 state.pending.entry(token).inode = Some(inode);
                 state.tree.node_mut(inode)?.token = Some(token);
                 self.schedule(&mut state.pending, token, now + SETTLE);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use keel::{Attributes, Kind, VersionNumber};
 
+use super::attempt::Outcome;
 use super::names::{NAME_BYTES, PATH_BYTES};
-use super::sending::Outcome;
 use super::{State, Volume};
 use crate::freshness::Stamp;
 use crate::journal::{Change, Event, Notice, Token};
@@ -62,7 +62,7 @@ impl Volume {
                 if is_done {
                     return self.end(state, token, &result);
                 }
-                entry.failures = 0;
+                (entry.failures, entry.is_refused, entry.retry_at) = (0, false, Duration::ZERO);
                 entry.answer(&result, |waiter| waiter.revision <= revision);
             }
             Outcome::Removed => {
@@ -165,16 +165,30 @@ impl Volume {
             // Only `keel pending` needs this.
             _ = state.pending.record(vec![(token, Event::Failed(why))], now);
         }
-        // A change that waits for a removal makes no attempt of its own that could fail.
-        let (is_removal, failure) = (state.pending.entry(token).change.is_removal, Err(error));
-        let behind = if is_removal { state.pending.behind_removal(&path) } else { Vec::new() };
-        for token in behind.into_iter().chain([token]) {
-            state.pending.entry(token).answer(&failure, |waiter| is_refused || now >= waiter.patient_until);
-        }
+        let urgings = state.pending.order.urgings();
         let entry = state.pending.entry(token);
         let wait =
             if is_refused { RETRY_REFUSED } else { RETRY.1.min(RETRY.0 * (1 << entry.failures.min(16))) };
         entry.failures += 1;
+        (entry.is_refused, entry.failed_after, entry.retry_at) = (is_refused, urgings, now + wait);
+        // A change that waits for a removal makes no attempt of its own that could fail.
+        let has_place = entry.closes.first_number().is_some();
+        let is_removal = entry.change.is_removal && !has_place;
+        if self.skip_if_allowed(state, token) {
+            // Whoever waits for its present state hears of that one's own attempt.
+            return;
+        }
+        let behind = if is_removal { state.pending.behind_removal(&path) } else { Vec::new() };
+        let failure = Err(error.clone());
+        let mut first_place = u64::MAX;
+        for token in behind.into_iter().chain([token]) {
+            let entry = state.pending.entry(token);
+            entry.answer(&failure, |waiter| is_refused || now >= waiter.patient_until);
+            first_place = first_place.min(entry.closes.first_number().unwrap_or(u64::MAX));
+        }
+        if first_place < u64::MAX {
+            state.pending.fail_behind(first_place, &error, now);
+        }
         self.schedule(&mut state.pending, token, now + wait);
     }
 

@@ -1,12 +1,15 @@
 //! Taking up the changes that an earlier mount left.
 
+use std::time::Duration;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel::VersionNumber;
 
-use super::sending::Outcome;
+use super::attempt::Outcome;
 use super::{State, Volume};
 use crate::Result;
 use crate::journal::{Attempt, Change, Notice, Token};
+use crate::pending::Entry;
 use crate::remote::{Label, Stored};
 use crate::tree::{Inode, Node, ROOT, name_of, wall_time};
 
@@ -26,6 +29,7 @@ impl Volume {
                 replaces.map(std::cmp::Reverse)
             });
             tokens.into_iter().try_for_each(|token| state.show(token))?;
+            state.close_inherited(self.remote.now());
             let is_implied = |inode: &Inode| state.tree.node(*inode).is_ok_and(|node| node.token.is_none());
             Vec::from_iter(state.tree.subtree(ROOT).into_iter().skip(1).filter(is_implied))
         };
@@ -81,6 +85,26 @@ impl Volume {
 }
 
 impl State {
+    /// The files that were open have been closed by the mount's end, and a journal of the first format knows no order.
+    fn close_inherited(&mut self, now: Duration) {
+        let mut files = Vec::new();
+        for (path, token) in self.pending.saves().below("") {
+            let Some(Entry { change, closes, .. }) = self.pending.get(token) else { continue };
+            // No program has written this copy of another's version, and Keel may refuse it for good.
+            let keeps_theirs = change.replaces.is_none()
+                && change.contents.unchanged().is_some_and(|source| source.path != path);
+            if !path.ends_with('/') && !keeps_theirs {
+                files.push((
+                    closes.follows,
+                    change.attributes.modified.map(|it| (it.seconds, it.nanos)),
+                    token,
+                ));
+            }
+        }
+        files.sort();
+        files.into_iter().for_each(|(.., token)| self.pending.note_close(token, now));
+    }
+
     /// Gives a change a node, unless another has its name. It is sent either way.
     pub(super) fn show(&mut self, token: Token) -> Result<()> {
         let Change { path, replaces, attributes, contents, is_removal, .. } =

@@ -15,8 +15,8 @@ use super::outcome::copy_of;
 use super::{Recency, State, Volume};
 use crate::freshness::Need;
 use crate::journal::{Contents, Event, Move, Notice, Source};
-use crate::remote::{Save, Stored};
-use crate::tree::{Inode, Node, Standing, name_of, wall_time};
+use crate::remote::{Save, Stored, Turn};
+use crate::tree::{Inode, Node, Standing, is_within, name_of, wall_time};
 use crate::{Error, Result};
 
 /// A lease outlasts its lock by a moment, so a rename waits this long for one to end.
@@ -62,17 +62,18 @@ impl Volume {
             }
             rename
         };
-        let unsent = if is_folder { self.freeze_if_held(&rename.old_path).await? } else { None };
-        self.save_closed_files(&rename).await?;
+        let unsent =
+            if is_folder { self.freeze_if_held(&rename.old_path, &rename.new_path).await? } else { None };
+        match unsent {
+            Some((_, last)) => self.flush_closes(last).await?,
+            None => self.save_closed_files(&rename).await?,
+        }
         let leases = self.lease_new_names(&rename).await?;
         let paths = [rename.new_path.as_str(), &rename.old_path];
         let frozen = self
             .flush_and_freeze(if unsent.is_some() { &paths[..1] } else { &paths })
             .await
-            .map_err(|error| {
-                // The name now means another's file, which a second try must not take for the caller's.
-                if error == Error::Conflict { Errno::BUSY.into() } else { error }
-            })?;
+            .map_err(as_busy)?;
         if !is_folder {
             let work = async {
                 let _until_it_is_done = frozen;
@@ -107,13 +108,13 @@ impl Volume {
     }
 
     /// Renames a folder of which nothing has been sent. It has its new name once Keel has anything below that, since no
-    /// other folder can then replace it. So its smallest file is saved alone, and if Keel refuses that, the rename is
+    /// other folder can then replace it. So its first file is saved alone, and if Keel refuses that, the rename is
     /// taken back. Both names must be frozen.
     async fn rename_new_folder(&self, rename: &Rename<'_>) -> Result<()> {
         self.freshness.reach(self.fresh_need()?).await?;
         let (marker, is_live) = self.room_for_folder(rename).await?;
         let usage = self.usage();
-        let first = {
+        let (first, number) = {
             let mut state = self.state.lock();
             let changes =
                 Vec::from_iter(state.pending.saves().below(&rename.old_path).filter_map(|(path, token)| {
@@ -122,11 +123,19 @@ impl Volume {
             require_room(usage, changes.iter().map(|(_, size, _)| size).sum())?;
             rename.target(&state, true)?;
             self.redirect(&mut state, rename, None, is_live.then_some(marker))?;
-            let Some((.., first)) = changes.into_iter().min() else { return Ok(()) };
-            state.pending.entry(first).claims_a_name = true;
-            first
+            let place = |token| state.pending.get(token).and_then(|entry| entry.closes.first_number());
+            let first =
+                changes.into_iter().min_by_key(|change| (place(change.2).unwrap_or(u64::MAX), *change));
+            let Some((.., first)) = first else { return Ok(()) };
+            // Without a place, it could come to wait for one that is frozen.
+            if place(first).is_none() {
+                state.pending.note_close(first, self.remote.now());
+            }
+            let entry = state.pending.entry(first);
+            entry.claims_a_name = true;
+            (first, entry.closes.first_number().unwrap_or_default())
         };
-        let saved = self.flush(vec![first]).await.or_else(Error::unless_conflict);
+        let saved = self.flush_closes(number).await;
         let mut state = self.state.lock();
         if state.pending.get(first).is_some() {
             let entry = state.pending.entry(first);
@@ -170,7 +179,8 @@ impl Volume {
         let is_held = |folder| state.tree.folder(folder).is_ok_and(|(path, _)| state.pending.is_held(path));
         let is_locked =
             state.leased().any(|(_, name)| name == old_path || (is_folder && name.starts_with(old_path)));
-        if is_locked || !(is_held(from.0) && is_held(to.0)) {
+        let breaks_order = is_folder && state.pending.last_before_folder(old_path, new_path).is_none();
+        if is_locked || breaks_order || !(is_held(from.0) && is_held(to.0)) {
             if target
                 .is_some_and(|it| state.tree.folder(it).is_ok_and(|(_, it)| it.children().next().is_some()))
             {
@@ -183,10 +193,18 @@ impl Volume {
             }
             return Ok(false);
         }
-        self.redirect(state, rename, target, None).map(|()| true)
+        if is_folder {
+            return self.redirect(state, rename, target, None).map(|()| true);
+        }
+        let now = self.remote.now();
+        self.rename_unsent_file(state, *inode, target, new_path)?;
+        rename.move_bases(state, now);
+        state.tree.node_mut(*inode)?.path = new_path.clone();
+        state.pending.extend_holds(new_path, now);
+        self.move_name(state, rename).map(|()| true)
     }
 
-    /// Renames what has never been sent, in one frame of the journal, which also removes `target`. The renamed node's save
+    /// Renames a folder that has never been sent, in one frame of the journal, which also removes `target`. The renamed node's save
     /// then replaces this version.
     fn redirect(
         &self,
@@ -201,6 +219,7 @@ impl Volume {
             let replaces = replaces.filter(|_| *inode == rename.inode);
             let redirected = Event::Redirected { path: rename.path_for(&node.path)?, replaces };
             events.extend(node.token.map(|token| (token, redirected)));
+            events.extend(node.token.and_then(|token| state.pending.follows(token)));
         }
         match target {
             Some(target) => self.remove_with(state, target, events)?,
@@ -219,17 +238,15 @@ impl Volume {
 
     /// Programs use a rename to publish what they have written, so it must not be saved ahead of that.
     async fn save_closed_files(&self, rename: &Rename<'_>) -> Result<()> {
-        let tokens = {
-            let state = self.state.lock();
-            // The rename's own paths are saved next, and a conflict there ends it.
-            let is_own = |path: &str| {
-                [&rename.old_path, &rename.new_path]
-                    .iter()
-                    .any(|it| path == *it || (it.ends_with('/') && path.starts_with(*it)))
-            };
-            Vec::from_iter(state.closed_changes().filter(|(path, _)| !is_own(path)).map(|(_, token)| token))
+        // Those of its own paths are saved along with the others, and a conflict there ends it.
+        let own = {
+            let saves = &self.state.lock().pending;
+            let paths = [&rename.old_path, &rename.new_path].into_iter();
+            let own = paths.flat_map(|top| saves.saves().below(top).filter(|(path, _)| is_within(path, top)));
+            Vec::from_iter(own.map(|(_, token)| token))
         };
-        self.flush(tokens).await.or_else(Error::unless_conflict)
+        let (own, others) = tokio::join!(self.flush(own), self.flush_finished());
+        others.and(own.map_err(as_busy))
     }
 
     /// A locked file stays locked under its new name.
@@ -323,7 +340,10 @@ impl Volume {
         let (replaces, false) = self.remote.latest(&copy).await? else { return Ok(None) };
         let contents = &Contents::of(Some(Source { path: path.into(), content }));
         self.remote
-            .save(Save { path: &copy, replaces, attributes, contents, uploaded: None, label: None })
+            .save(
+                Save { path: &copy, replaces, attributes, contents, uploaded: None, label: None },
+                Turn::ANY,
+            )
             .await?;
         self.state.lock().tree.note_update(&copy, None);
         (self.settings.tell)(Notice::TheirsKept { path: path.into(), copy });
@@ -428,6 +448,11 @@ impl Volume {
         state.touch(to.0)?;
         self.note_departure(state, from.0)
     }
+}
+
+/// After a conflict the name means another's file, which a second try must not take for the caller's.
+fn as_busy(error: Error) -> Error {
+    if error == Error::Conflict { Errno::BUSY.into() } else { error }
 }
 
 impl Rename<'_> {

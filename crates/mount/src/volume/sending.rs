@@ -1,23 +1,18 @@
 //! Sending pending changes to Keel. Each has at most one attempt under way.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::future::OptionFuture;
-use keel::VersionNumber;
-use keel::exact::Content;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
+use super::attempt::{Job, Outcome, Position, Stage, Uploading};
 use super::{State, Volume};
-use crate::journal::{Attempt, Change, Contents, Event, Notice, Token};
-use crate::pending::{Pending, Waiter};
-use crate::remote::{Label, Save, Stored, Uploaded};
+use crate::journal::{Attempt, Change, Event, Notice, Token};
+use crate::order::SETTLE;
+use crate::pending::{Entry, Pending, Sending, Waiter};
 use crate::{Error, Result};
-
-/// How long a closed file waits. A program often sets its mode and time next, or removes it.
-pub const SETTLE: Duration = Duration::from_millis(100);
 
 /// A file that stays open is saved after a second for each of these many bytes that it has, within these limits. Each
 /// version counts in full against a quota.
@@ -36,32 +31,28 @@ const PATIENCE: Duration = Duration::from_secs(25);
 const WEIGHTS: (u64, u64) = (64 << 10, 16 << 20);
 const MOST_LOAD: u64 = 128 << 20;
 
-/// How an attempt ended.
-pub enum Outcome {
-    Saved {
-        revision: u64,
-        number: VersionNumber,
-        content: Content,
-    },
-    Removed,
-    /// The path's latest version is this one, and is not of this change.
-    Overtaken {
-        latest: VersionNumber,
-        is_live: bool,
-        /// That version, if it is a file's and has been read.
-        theirs: Option<Stored>,
-    },
-    /// The file was removed here during a long upload.
-    Cancelled,
+/// The closed states of a file of up to this size are sent together, without waiting for one another's answers.
+const SMALL_BYTES: u64 = 1 << 20;
+
+/// The weight of the attempts that are under way. Those without a place wait for the others, so they cannot take their room.
+#[derive(Default)]
+pub struct Load {
+    in_line: u64,
+    others: u64,
 }
 
-struct Job {
-    token: Token,
-    /// As it was when the attempt began. The attempt itself is not among those in doubt.
-    change: Change,
-    attempt: Attempt,
-    weight: u64,
-    cancel: CancellationToken,
+/// Which state of a change a caller waits for.
+#[derive(Clone, Copy)]
+pub enum Awaited {
+    Present,
+    ClosesUpTo(u64),
+}
+
+enum Next {
+    Job(Job),
+    /// A change has been put off, so another may be due.
+    Again,
+    Wait(Duration),
 }
 
 impl Volume {
@@ -77,7 +68,7 @@ impl Volume {
                     result => return result,
                 }
             }
-            match self.wait_for(tokens, Duration::MAX).await {
+            match self.wait_for(tokens, Awaited::Present, Duration::MAX).await {
                 Ok(()) | Err(Error::Conflict) => {}
                 Err(error) => return Err(error),
             }
@@ -111,18 +102,33 @@ impl Volume {
 
     /// Sends these changes at once, and waits until Keel has them as they are now.
     pub(super) async fn flush(&self, tokens: Vec<Token>) -> Result<()> {
-        self.wait_for(tokens, self.remote.now() + PATIENCE).await
+        self.wait_for(tokens, Awaited::Present, self.patience()).await
     }
 
-    async fn wait_for(&self, tokens: Vec<Token>, patient_until: Duration) -> Result<()> {
+    pub(super) fn patience(&self) -> Duration {
+        self.remote.now() + PATIENCE
+    }
+
+    pub(super) async fn wait_for(
+        &self,
+        tokens: Vec<Token>,
+        awaited: Awaited,
+        patient_until: Duration,
+    ) -> Result<()> {
         let mut answers = Vec::new();
         {
             let pending = &mut self.state.lock().pending;
             for token in tokens {
-                let Some(revision) = pending.get(token).map(|entry| entry.change.revision) else { continue };
+                let Some(revision) = pending.get(token).and_then(|entry| awaited.revision(entry)) else {
+                    continue;
+                };
                 let (answer, answered) = oneshot::channel();
-                pending.entry(token).waiters.push(Waiter { revision, patient_until, answer });
+                let entry = pending.entry(token);
+                entry.waiters.push(Waiter { revision, patient_until, answer });
+                let needed = entry.closes.needed_for(revision);
+                pending.order.urge(needed);
                 self.schedule(pending, token, Duration::ZERO);
+                self.work.notify_one();
                 answers.push(answered);
             }
         }
@@ -152,22 +158,21 @@ impl Volume {
             if now >= next_sweep {
                 self.sweep();
                 next_sweep = now + SWEEP_EVERY;
+                let mut state = self.state.lock();
+                if let Some((_, token)) = state.pending.order.first_idle() {
+                    self.skip_if_allowed(&mut state, token);
+                }
             }
             let wake = {
                 let mut state = self.state.lock();
-                // What a program waits for does not queue behind a full load.
-                let has_room =
-                    |due: Duration| state.load < MOST_LOAD + if due.is_zero() { MOST_LOAD / 2 } else { 0 };
-                match state.pending.next_due().filter(|(due, _)| has_room(*due)) {
-                    Some((due, token)) if due <= now => {
-                        if let Some(job) = self.begin(&mut state, token, now) {
-                            let early = state.pending.entry(token).early_upload.take();
-                            let upload = early.map(|upload| upload.end_with(job.change.contents.clone()));
-                            tokio::spawn(self.clone().run(job, upload));
-                        }
+                match self.next(&mut state, now) {
+                    Next::Job(job) => {
+                        let upload = early_upload(state.pending.entry(job.token), &job);
+                        tokio::spawn(self.clone().run(job, upload));
                         None
                     }
-                    next => Some(next.map_or(next_sweep, |(due, _)| due.min(next_sweep))),
+                    Next::Again => None,
+                    Next::Wait(time) => Some(time.min(next_sweep)),
                 }
             };
             match wake {
@@ -177,6 +182,41 @@ impl Volume {
         }
     }
 
+    /// Closes begin in their order, so that none takes the room of one that it waits for.
+    fn next(&self, state: &mut State, now: Duration) -> Next {
+        let mut wake = Duration::MAX;
+        if let Some((number, token)) = state.pending.order.first_idle() {
+            let ready = state.close_ready_at(number, token, now);
+            if ready > now {
+                wake = ready;
+            } else if state.load.in_line < MOST_LOAD || state.pending.order.is_next(number) {
+                let states = closed_states(state.pending.entry(token));
+                return self.begin(state, token, states, now);
+            }
+        }
+        // What a program waits for does not queue behind a full load.
+        let has_room =
+            |due: Duration| state.load.others < MOST_LOAD + if due.is_zero() { MOST_LOAD / 2 } else { 0 };
+        let Some((due, token)) = state.pending.next_due().filter(|(due, _)| has_room(*due)) else {
+            return Next::Wait(wake);
+        };
+        if due > now {
+            return Next::Wait(wake.min(due));
+        }
+        state.pending.unschedule(token);
+        if state.pending.entry(token).closes.first_number().is_some() {
+            return Next::Again;
+        }
+        let ready = state.ready_at(token, now);
+        if ready > now {
+            state.pending.schedule(token, ready);
+            return Next::Again;
+        }
+        let entry = state.pending.entry(token);
+        let present = (Position::Behind(entry.closes.follows), entry.change.clone());
+        self.begin(state, token, vec![present], now)
+    }
+
     fn sweep(&self) {
         let _turn = self.sweeping.lock();
         let unused = self.spool.lock().take_unused();
@@ -184,63 +224,58 @@ impl Volume {
         unused.into_iter().for_each(|segment| _ = std::fs::remove_file(segment));
     }
 
-    /// Begins an attempt, or puts the change off.
-    fn begin(&self, state: &mut State, token: Token, now: Duration) -> Option<Job> {
+    fn begin(&self, state: &mut State, token: Token, states: Vec<(Position, Change)>, now: Duration) -> Next {
         state.pending.unschedule(token);
-        let ready = state.ready_at(token, now);
-        if ready > now {
-            state.pending.schedule(token, ready);
-            return None;
+        let mut stages = Vec::new();
+        for (position, change) in states {
+            // A removal's own save is only a step towards it, so it must not count as that revision.
+            let revision = if change.is_removal { 0 } else { change.revision };
+            stages.push(Stage { change, attempt: Attempt { revision, run: self.run }, position });
         }
-        let change = state.pending.entry(token).change.clone();
-        // A removal's own save is only a step towards it, so it must not count as that revision.
-        let attempt =
-            Attempt { revision: if change.is_removal { 0 } else { change.revision }, run: self.run };
-        let saves = !change.is_removal || (change.replaces.is_none() && !change.in_doubt.is_empty());
-        if saves
-            && !change.in_doubt.contains(&attempt)
-            && let Err(error) = state.pending.record(vec![(token, Event::Sent(attempt))], now)
+        let new = stages.iter().filter(|it| it.saves() && !it.change.in_doubt.contains(&it.attempt));
+        if let Err(error) =
+            state.pending.record(Vec::from_iter(new.map(|it| (token, Event::Sent(it.attempt)))), now)
         {
             self.note_failure(state, token, error);
-            return None;
+            return Next::Again;
         }
+        let change = &stages[0].change;
         if !change.is_removal {
             state.pending.end_holds(&change.path);
         }
-        let (weight, cancel) = (change.contents.size().clamp(WEIGHTS.0, WEIGHTS.1), CancellationToken::new());
-        let entry = state.pending.entry(token);
-        (entry.sending, entry.since) = (Some(cancel.clone()), now);
-        state.load += weight;
-        Some(Job { token, change, attempt, weight, cancel })
+        let weight = stages.iter().map(|stage| weight_of(&stage.change)).sum();
+        let last_place = match stages[stages.len() - 1].position {
+            Position::At(number) => number,
+            Position::Behind(_) => 0,
+        };
+        let job = Job { token, stages, weight, cancel: CancellationToken::new(), may_apply: false.into() };
+        state.pending.entry(token).since = now;
+        state.pending.set_sending(token, Some(Sending { cancel: job.cancel.clone(), last_place }));
+        *state.load.of(&job) += weight;
+        Next::Job(job)
     }
 
-    async fn run(self: Arc<Self>, job: Job, upload: Option<AbortOnDropHandle<Result<Uploaded>>>) {
+    async fn run(self: Arc<Self>, job: Job, upload: Option<Uploading>) {
+        let (token, change) = (job.token, &job.stages[0].change);
         // A save that was in doubt may have applied long ago.
-        let stamp = job.change.in_doubt.is_empty().then(|| self.freshness.for_update());
+        let stamp = change.in_doubt.is_empty().then(|| self.freshness.for_update());
         let attempt = async {
-            // If the early upload has failed, the attempt makes its own.
-            let uploaded = OptionFuture::from(upload).await.and_then(|ended| ended.ok()?.ok());
-            let outcome = self.attempt(&job, uploaded).await?;
-            if matches!(outcome, Outcome::Saved { .. }) && job.change.replaces.is_none() {
-                self.report_namesakes(&job.change.path).await?;
+            let outcome = self.attempt(&job, upload).await?;
+            if matches!(outcome, Outcome::Saved { .. }) && change.replaces.is_none() {
+                self.report_namesakes(&change.path).await?;
             }
             Ok(outcome)
         };
-        let result = tokio::select! {
-            biased;
-            result = attempt => result,
-            () = job.cancel.cancelled(), if job.weight == WEIGHTS.1 => Ok(Outcome::Cancelled),
-        };
-        // The job's segments must be unused by the time that a waiter sweeps.
-        let Job { token, weight, change, .. } = job;
-        // A save that Keel has refused cannot apply, so its file can be removed with no update.
-        let is_refused = change.in_doubt.is_empty() && result.as_ref().is_err_and(Error::is_denial);
-        let no_doubt =
-            is_refused.then(|| Event::Redirected { path: change.path.clone(), replaces: change.replaces });
-        drop(change);
+        let result = attempt.await;
+        // A save that Keel has refused, or that never left, cannot apply. So its file can be removed with no update.
+        let is_void = !job.may_apply.load(Relaxed) || result.as_ref().is_err_and(Error::is_denial);
+        let no_doubt = (is_void && change.in_doubt.is_empty())
+            .then(|| Event::Redirected { path: change.path.clone(), replaces: change.replaces });
         let mut state = self.state.lock();
-        state.load -= weight;
-        state.pending.entry(token).sending = None;
+        *state.load.of(&job) -= job.weight;
+        // The job's segments must be unused by the time that a waiter sweeps.
+        drop(job);
+        state.pending.set_sending(token, None);
         // If this cannot be recorded, the save only stays in doubt.
         _ = state.pending.record(Vec::from_iter(no_doubt.map(|event| (token, event))), self.remote.now());
         if let Err(error) = result.and_then(|outcome| self.conclude(&mut state, token, outcome, stamp)) {
@@ -248,81 +283,96 @@ impl Volume {
         }
         self.work.notify_one();
     }
+}
 
-    async fn attempt(
-        &self,
-        Job { token, change, attempt, .. }: &Job,
-        uploaded: Option<Uploaded>,
-    ) -> Result<Outcome> {
-        let Change { path, attributes, contents, is_removal, in_doubt, .. } = change;
-        let replaces = match change.replaces {
-            Some(number) => number,
-            None if *is_removal && in_doubt.is_empty() => return Ok(Outcome::Removed),
-            // "Absent" would hold again after a delete, and a lost attempt could then apply.
-            None => match self.inspect(*token, change).await? {
-                Outcome::Overtaken { latest, is_live: false, .. } => latest,
-                outcome => return Ok(outcome),
-            },
-        };
-        let result = if *is_removal && change.replaces.is_some() {
-            self.remote.remove(path, replaces).await.map(|()| Outcome::Removed)
-        } else {
-            // A file that was removed with a save in doubt is saved empty, so that the other cannot apply afterwards.
-            let (label, empty) = (
-                Some(Label { token: *token, attempt: *attempt, replaces: Some(replaces) }),
-                Contents::default(),
-            );
-            let contents = if *is_removal { &empty } else { contents };
-            let saved = self
-                .remote
-                .save(Save { path, replaces, attributes: *attributes, contents, uploaded, label })
-                .await;
-            saved.map(|(number, content)| Outcome::Saved { revision: attempt.revision, number, content })
-        };
-        match result {
-            Err(Error::Conflict) => match self.inspect(*token, change).await? {
-                Outcome::Overtaken { latest, .. } if latest == replaces => {
-                    Err(Error::Unavailable("the project was being changed".into()))
-                }
-                outcome => Ok(outcome),
-            },
-            result => result,
+fn weight_of(change: &Change) -> u64 {
+    change.contents.size().clamp(WEIGHTS.0, WEIGHTS.1)
+}
+
+/// The first of a change's closed states, and as many more as weigh no more than one large file.
+fn closed_states(entry: &Entry) -> Vec<(Position, Change)> {
+    let (mut states, mut weight) = (Vec::new(), 0);
+    for (number, change) in entry.closes.states() {
+        let goes_alone = change.is_removal || change.contents.size() > SMALL_BYTES || entry.claims_a_name;
+        weight += weight_of(&change);
+        if states.is_empty() || (!goes_alone && weight <= WEIGHTS.1) {
+            states.push((Position::At(number), change));
+        }
+        if goes_alone || weight >= WEIGHTS.1 {
+            break;
         }
     }
+    states
+}
 
-    /// Finds whether a save that was in doubt has applied, and otherwise the path's latest version.
-    async fn inspect(&self, token: Token, change: &Change) -> Result<Outcome> {
-        // In this order, a save that applies between the two reads is later than `latest`.
-        let (latest, is_live) = self.remote.latest(&change.path).await?;
-        if !change.in_doubt.is_empty()
-            && let Some((attempt, stored)) = self.last_own_save(&change.path, token).await?
-            && change.in_doubt.contains(&attempt)
-        {
-            return Ok(Outcome::Saved {
-                revision: attempt.revision,
-                number: stored.number,
-                content: stored.content,
-            });
+/// An early upload follows the file's present bytes.
+fn early_upload(entry: &mut Entry, job: &Job) -> Option<Uploading> {
+    let early = entry.early_upload.take_if(|_| !entry.closes.has_later_bytes())?;
+    Some(early.end_with(job.stages[0].change.contents.clone()))
+}
+
+impl Load {
+    fn of(&mut self, job: &Job) -> &mut u64 {
+        match job.stages[0].position {
+            Position::At(_) => &mut self.in_line,
+            Position::Behind(_) => &mut self.others,
         }
-        let is_for_locking = {
-            let state = self.state.lock();
-            let inode = state.pending.get(token).and_then(|entry| entry.inode);
-            inode.is_some_and(|inode| state.tree.node(inode).is_ok_and(|node| node.is_for_locking))
-        };
-        let theirs = if is_live && is_for_locking { self.remote.find(&change.path).await? } else { None };
-        let theirs = theirs.filter(|it| it.path == change.path).and_then(|it| it.stored);
-        Ok(Outcome::Overtaken { latest, is_live, theirs: theirs.filter(|it| it.number == latest) })
+    }
+}
+
+impl Awaited {
+    fn revision(self, entry: &Entry) -> Option<u64> {
+        match self {
+            Self::Present => Some(entry.change.revision),
+            Self::ClosesUpTo(last) => {
+                entry.closes.unsaved().iter().rfind(|close| close.number <= last).map(|close| close.revision)
+            }
+        }
     }
 }
 
 impl State {
-    /// The earliest time at which a change may be sent, as far as can be told now.
+    /// The earliest time at which a change's first closed state may be sent, as far as can be told now.
+    fn close_ready_at(&self, number: u64, token: Token, now: Duration) -> Duration {
+        let order = &self.pending.order;
+        let Some((entry, place)) = self.pending.get(token).zip(order.place(number)) else { return now };
+        let path = &entry.change.path;
+        if (self.is_frozen(path) && !entry.claims_a_name) || self.pending.follows_a_removal(path, number) {
+            now + RECHECK
+        } else if !order.is_urgent(number) {
+            entry.retry_at.max(place.settled_at).max(self.pending.held_until(path))
+        } else if entry.failed_after < order.urgings() {
+            now
+        } else {
+            entry.retry_at
+        }
+    }
+
+    /// Whether a change that follows this place would wait long for its turn.
+    fn is_held_up(&self, follows: u64, now: Duration) -> bool {
+        let order = &self.pending.order;
+        let first = order.within(..=follows).next().and_then(|(_, token)| self.pending.get(token));
+        first.is_some_and(|entry| entry.failures > 0)
+            || order.first_idle().is_some_and(|(number, token)| {
+                number <= follows && self.close_ready_at(number, token, now) > now + SETTLE
+            })
+    }
+
+    /// The same for a change that has no place.
     fn ready_at(&self, token: Token, now: Duration) -> Duration {
         let Some(entry) = self.pending.get(token) else { return now };
         let change = &entry.change;
-        if (self.is_frozen(&change.path) && !entry.claims_a_name) || self.pending.waits_for_removal(change) {
+        if (self.is_frozen(&change.path) && !entry.claims_a_name)
+            || self.pending.waits_for_removal(change)
+            || self.is_held_up(entry.closes.follows, now)
+        {
             // Many may wait, as when a tree is removed and made again in an outage.
             return now + if entry.waiters.is_empty() { 10 * RECHECK } else { RECHECK };
+        } else if change.is_removal
+            && self.pending.order.first_idle().is_some_and(|it| it.0 <= entry.closes.follows)
+        {
+            // Meanwhile a new file may take its place.
+            return now + if entry.waiters.is_empty() { SETTLE } else { RECHECK };
         } else if change.is_removal || !entry.waiters.is_empty() {
             return now;
         }

@@ -7,7 +7,7 @@ use keel::Kind;
 
 use super::{State, Volume};
 use crate::error::LOSS;
-use crate::journal::{Change, Token};
+use crate::journal::Token;
 use crate::tree::{Inode, ROOT, Standing};
 use crate::{Error, Result};
 
@@ -88,22 +88,6 @@ pub async fn blocking(work: impl FnOnce() -> io::Result<()> + Send + 'static) ->
 }
 
 impl State {
-    /// The saves that no program is writing. A conflict's copy is left out, whichever side it keeps: no program has
-    /// written to its name, and Keel may refuse it for good.
-    pub(super) fn closed_changes(&self) -> impl Iterator<Item = (&str, Token)> {
-        let has_no_writer = |inode| self.tree.node(inode).is_ok_and(|node| node.writers == 0);
-        let keeps_theirs = |it: &Change| {
-            it.replaces.is_none()
-                && it.contents.unchanged().is_some()
-                && it.contents.source().is_some_and(|source| source.path != it.path)
-        };
-        self.pending.saves().below("").filter(move |(_, token)| {
-            self.pending.get(*token).is_some_and(|it| {
-                !it.is_displaced && !keeps_theirs(&it.change) && it.inode.is_none_or(has_no_writer)
-            })
-        })
-    }
-
     pub(super) fn changes_below(&self, folder: &str) -> Vec<Token> {
         let all = self.pending.saves().below(folder).chain(self.pending.removals().below(folder));
         Vec::from_iter(all.map(|(_, token)| token))

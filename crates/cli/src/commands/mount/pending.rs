@@ -24,6 +24,9 @@ pub struct Args {
     /// Let `fsync` succeed again in spite of the listed changes that lost their names or were dropped.
     #[arg(long, conflicts_with = "copy_to")]
     dismiss: bool,
+    /// Let later changes be saved without the listed files, if Keel refuses those. They stay pending.
+    #[arg(long, conflicts_with = "copy_to")]
+    skip_refused: bool,
     #[command(flatten)]
     journals: Journals,
 }
@@ -72,6 +75,15 @@ pub fn run(args: &Args, options: &Options) -> Result<()> {
             note!(
                 "In {folder}, `fsync` fails in the folders above a change that lost its name or was dropped. Once you \
                  have dealt with each, run `keel pending --dismiss`."
+            );
+        }
+        if args.skip_refused {
+            journal.skip_refused()?;
+        } else if let Some(path) = journal.obstacle()? {
+            let address = Address { project: journal.about.project.clone(), path };
+            note!(
+                "In {folder}, later changes wait for {address}. If Keel refuses it, mend the cause or remove the file. \
+                 `keel pending --skip-refused` saves them without it, even a job's marker or a source's removal."
             );
         }
         if !unsaved.is_empty() && !journal.is_in_use()? {
