@@ -53,6 +53,7 @@ Language models wrote every entry, and made every review and check that one repo
 
 **Reads and clients**
 - [The mount](the-mount.md): a journal that is only appended to, exact conditions, and a new inode for each version
+- [The order of a mount's saves](the-order-of-a-mounts-saves.md): one line of closes, and requests that name the one before
 - [A review of the mount](review-of-the-mount.md): seven faults that a model-made review found, and a way to get pending bytes out
 - [The basis of an overwrite](the-basis-of-an-overwrite.md): when a mount keeps a colleague's version as a copy
 - [One small library](one-small-library.md): open files, a cache, and one fresh round for a job

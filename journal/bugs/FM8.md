@@ -1,6 +1,6 @@
 # FM8: a reader's `flock` failed in a read-only mount, and without a quorum
 
-**State:** partly fixed
+**State:** partly fixed. The rest cannot be, and is stated among the manual's limits
 
 **Found by:** a model, testing the mount's fixes.
 
@@ -29,4 +29,4 @@ Two mounts of one snapshot do not exclude each other.
 
 ## Tests
 
-`a_lock_in_a_snapshot_needs_no_lease` in `mount/src/tests/locks.rs`, and `a_read_only_mounts_exclusive_lock_keeps_other_sites_out_or_fails` in `cli/tests/cluster/mounted.rs`, each with a planted bug. `audit/bugs/FM8.sh` shows the case without a quorum.
+`a_lock_in_a_snapshot_needs_no_lease` in `mount/src/tests/locks.rs`, and `a_read_only_mounts_exclusive_lock_keeps_other_sites_out_or_fails` in `cli/tests/cluster/mounted.rs`, each with a planted bug. The second also shows the limit for a reader, and `a_lock_that_needs_a_lease_fails_if_keel_takes_no_update` the other cases.

@@ -20,7 +20,7 @@ Exempting a rename whose own process wrote its source, as `sed -i` does, was wei
 
 ## Cost
 
-Removing the refused file lets renames go on.
+Since the fix of [PU1](PU1.md), every later change waits, and not only a rename. Removing the refused file lets them go on, and so does `keel pending --skip-refused`.
 
 ## Tests
 

@@ -1,8 +1,9 @@
 //! The line of the closes that Keel does not have yet. **No change is committed before a file that was closed before it
 //! began.**
 //!
-//! Each close has a place, and is committed after the place before it. Any other change, such as a removal or what is
-//! written to an open file, waits for the places that were taken before its latest edit, and holds nothing back.
+//! Each close has a place, and is committed after the place before it. So has a new link, and the removal of a saved file.
+//! Any other change, such as a folder or what is written to an open file, waits for the places that were taken before its
+//! latest edit, and holds nothing back.
 //!
 //! Uploads run side by side. A commit need not wait for the answer to the one before it, if it can name that request:
 //! the ring then keeps the order (rule X6).

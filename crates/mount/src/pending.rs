@@ -308,8 +308,10 @@ impl Pending {
     }
 
     /// The same for the close of this number. A removal that came after that waits for it instead.
-    pub fn follows_a_removal(&self, path: &str, number: u64) -> bool {
-        self.removals_in_the_way(path).any(|removal| removal.closes.follows < number)
+    pub fn follows_a_removal(&self, token: Token, number: u64) -> bool {
+        let Some(entry) = self.get(token) else { return false };
+        let mut others = self.removals_in_the_way(&entry.change.path).filter(|it| !std::ptr::eq(*it, entry));
+        others.any(|removal| removal.closes.follows < number)
     }
 
     /// The removals of this path, and of files that had the names of its folders.

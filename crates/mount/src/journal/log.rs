@@ -48,6 +48,8 @@ pub struct Recovered {
     pub closes: Vec<Closes>,
     /// The paths whose latest writes are not on the disk.
     pub cut_short: Vec<String>,
+    /// The saved files whose removals are given up, since they came after one of those had been closed.
+    pub not_removed: Vec<String>,
 }
 
 impl Log {
@@ -60,21 +62,31 @@ impl Log {
 
     /// Reads the log of a mount that has stopped, and changes nothing.
     pub fn recover(folder: &Path, spool: &Spool) -> io::Result<Recovered> {
-        let mut recovered = Recovered::default();
+        let (mut recovered, mut intact, mut first_lost) = (Recovered::default(), Vec::new(), u64::MAX);
         for (token, mut events) in read(folder)? {
             events.iter_mut().flat_map(runs_of).for_each(|run| spool.attach(run));
-            let (count, path) = (events.len(), replay(&events).map(|(change, _)| change.path));
-            if let Some((change, mut closes)) = last_intact_state(&mut events)? {
-                // An earlier state may need bytes that the last does not.
-                if closes.has_later_bytes()
-                    && !broken_runs(closes.events(&change).iter_mut().flat_map(runs_of))?.is_empty()
-                {
-                    closes.apply(&Event::Skipped, &change);
-                }
-                recovered.changes.push((token, change));
-                recovered.closes.push(closes);
+            let count = events.len();
+            let Some((logged, logged_closes)) = replay(&events) else { continue };
+            let state = last_intact_state(&mut events)?;
+            if events.len() < count {
+                recovered.cut_short.push(logged.path);
+                first_lost = first_lost.min(logged_closes.last_number().unwrap_or(u64::MAX));
             }
-            recovered.cut_short.extend(path.filter(|_| events.len() < count));
+            intact.extend(state.map(|state| (token, state)));
+        }
+        for (token, (change, mut closes)) in intact {
+            if change.is_removal && change.replaces.is_some() && closes.follows >= first_lost {
+                recovered.not_removed.push(change.path);
+                continue;
+            }
+            // An earlier state may need bytes that the last does not.
+            if closes.has_later_bytes()
+                && !broken_runs(closes.events(&change).iter_mut().flat_map(runs_of))?.is_empty()
+            {
+                closes.apply(&Event::Skipped, &change);
+            }
+            recovered.changes.push((token, change));
+            recovered.closes.push(closes);
         }
         Ok(recovered)
     }

@@ -447,3 +447,18 @@ fn a_shared_lock_sees_a_lease_in_another_ring_though_the_nearest_server_lags() {
         assert_eq!(there.volume.lock(theirs, shared(1), None).await, BUSY);
     });
 }
+
+/// A stated limit: without a quorum, or at a full quota, no other site could learn of the lock.
+#[test]
+fn a_lock_that_needs_a_lease_fails_if_keel_takes_no_update() {
+    for failure in [Error::Unavailable("cut off".into()), Error::Refused(Errno::DQUOT, "full".into())] {
+        with_seeds(1, async |store| {
+            let [(here, mine), _] = two_sites(&store, "").await;
+            store.lock().failure = Some(failure.clone());
+            for lock in [exclusive(1), shared(1)] {
+                let locked = here.volume.lock(mine, lock, None).await;
+                assert_eq!(locked.map_err(|error| error.errno()), Err(Errno::NOLCK));
+            }
+        });
+    }
+}

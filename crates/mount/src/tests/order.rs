@@ -269,21 +269,77 @@ fn a_refused_file_holds_back_every_kind_of_change_until_its_cause_is_mended() {
 
 #[test]
 fn removing_a_refused_file_lets_the_others_go_on() {
-    with_seeds(10, async |store| {
-        let site = refused_job(&store).await;
-        for name in ["later", "latest"].into_iter().take(fastrand::usize(..3)) {
-            site.append(name, "").await;
+    with_seeds(30, async |store| {
+        let site = Site::new(&store).await;
+        site.save("old", "x").await;
+        site.save("older", "x").await;
+        store.lock().most_bytes = Some(5);
+        site.append("large", "too large").await;
+        let later = fastrand::usize(..3);
+        for number in 0..later {
+            site.append(&number.to_string(), "").await;
+        }
+        let removed = fastrand::usize(..3);
+        for name in ["old", "older"].into_iter().take(removed) {
+            site.remove(name, false).await.unwrap();
         }
         pass(1 << fastrand::u8(..14)).await;
-        site.remove("result", false).await.unwrap();
+        site.remove("large", false).await.unwrap();
         pass(3000).await;
-        // With more files behind it, the source's removal may have rested on one of those.
-        if listing(&store) != "done=" {
-            assert_eq!(listing(&store), "source=rows");
-            journal_of(&site).skip_refused().unwrap();
-        }
+        assert_eq!(store.lock().live().len(), 2 + later - removed);
         site.volume.drain().await.unwrap();
-        assert!(listing(&store).starts_with("done=") && !listing(&store).contains("source"));
+    });
+}
+
+/// `sort source > result; rm source; uniq result > done; rm result`
+#[test]
+fn a_removal_that_may_rest_on_a_refused_temporary_file_waits_for_the_user() {
+    with_seeds(10, async |store| {
+        let site = refused_job(&store).await;
+        pass(1 << fastrand::u8(..14)).await;
+        site.remove("result", false).await.unwrap();
+        pass(100_000).await;
+        assert_eq!(listing(&store), "source=rows");
+        journal_of(&site).skip_refused().unwrap();
+        site.volume.drain().await.unwrap();
+        assert_eq!(listing(&store), "done=");
+    });
+}
+
+#[test]
+fn an_old_marker_goes_before_new_output_comes() {
+    with_seeds(20, async |store| {
+        let site = Site::new(&store).await;
+        site.save("done", "old").await;
+        store.lock().loses_answers = true;
+        site.append("unrelated", "x").await;
+        site.remove("done", false).await.unwrap();
+        site.append("out", "x").await;
+        site.append("done", "new").await;
+        site.settle().await;
+        for state in store.lock().states().filter(|state| state.contains_key("done")) {
+            assert_eq!(state.contains_key("out"), state["done"] == b"new");
+        }
+    });
+}
+
+#[test]
+fn a_source_stays_if_a_power_cut_takes_the_bytes_of_its_result() {
+    with_seeds(3, async |store| {
+        let mut site = Site::new(&store).await;
+        site.save("source", "rows").await;
+        site.append("result", "packed").await;
+        site.remove("source", false).await.unwrap();
+        site.kill();
+        for file in std::fs::read_dir(site.journal.path()).unwrap().map(|it| it.unwrap().path()) {
+            if !file.ends_with("log") {
+                std::fs::write(file, "").unwrap();
+            }
+        }
+        site.restart().await;
+        site.settle().await;
+        assert_eq!(listing(&store), "result= source=rows");
+        assert!(matches!(site.notices.lock()[..], [Notice::CutShort { .. }, Notice::NotRemoved { .. }]));
     });
 }
 
@@ -341,18 +397,21 @@ fn an_open_file_holds_nothing_back() {
 }
 
 #[test]
-fn a_temporary_file_is_not_saved_and_its_source_stays_until_its_result_is() {
+fn a_temporary_file_is_saved_only_if_it_alone_has_the_data_for_a_time() {
     with_seeds(10, async |store| {
         let site = Site::new(&store).await;
         site.save("source", "rows").await;
         site.mkdir("new").await.unwrap();
         site.append("new/sorted", "sorted").await;
-        site.remove("source", false).await.unwrap();
+        let removes = fastrand::bool();
+        if removes {
+            site.remove("source", false).await.unwrap();
+        }
         site.append("new/result", "unique").await;
         site.remove("new/sorted", false).await.unwrap();
         site.settle().await;
-        assert!(!store.lock().files.contains_key("new/sorted"));
-        assert!(store.lock().states().all(|it| it.contains_key("source") || it.contains_key("new/result")));
+        assert_eq!(store.lock().files.contains_key("new/sorted"), removes);
+        assert!(store.lock().states().all(|state| state.values().any(|bytes| !bytes.is_empty())));
     });
 }
 

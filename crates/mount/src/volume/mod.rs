@@ -154,6 +154,10 @@ impl Volume {
         let spool = Spool::open(journal)?;
         let (log, recovered) = Log::open(journal, &spool)?;
         recovered.cut_short.into_iter().for_each(|path| (settings.tell)(Notice::CutShort { path }));
+        for path in recovered.not_removed {
+            let why = "the machine stopped before a file that was closed earlier reached the disk".into();
+            (settings.tell)(Notice::NotRemoved { path, why });
+        }
         let pending = Pending::new(log, recovered.changes.into_iter().zip(recovered.closes), remote.now());
         let (frozen, load, prefetch, locked, leases, top_marker) = Default::default();
         let state = Mutex::new(State {

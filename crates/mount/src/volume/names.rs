@@ -197,7 +197,7 @@ impl Volume {
             || (node.folder.is_some()
                 && (!state.pending.is_held(&node.path)
                     || state.pending.removals().below(&node.path).next().is_some()));
-        events.extend(state.pending.events_of_removal(token, may_be_in_keel));
+        events.extend(state.pending.events_of_removal(token, &change, may_be_in_keel));
         state.pending.record(events, now)?;
         state.pending.drop_hold(&change.path);
         state.bases.follow_removal(&change.path);

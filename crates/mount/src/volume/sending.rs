@@ -337,7 +337,7 @@ impl State {
         let order = &self.pending.order;
         let Some((entry, place)) = self.pending.get(token).zip(order.place(number)) else { return now };
         let path = &entry.change.path;
-        if (self.is_frozen(path) && !entry.claims_a_name) || self.pending.follows_a_removal(path, number) {
+        if (self.is_frozen(path) && !entry.claims_a_name) || self.pending.follows_a_removal(token, number) {
             now + RECHECK
         } else if !order.is_urgent(number) {
             entry.retry_at.max(place.settled_at).max(self.pending.held_until(path))

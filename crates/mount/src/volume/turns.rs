@@ -1,5 +1,6 @@
 //! Keeping the [order](crate::order): when a commit's turn has come, and what becomes of those behind one that fails.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -107,13 +108,16 @@ impl Pending {
         let removals =
             Vec::from_iter(self.removals().below("").filter_map(|(_, it)| Some((it, self.get(it)?))));
         let of_saved = removals.iter().filter(|(_, entry)| entry.change.replaces.is_some());
-        let of_saved = std::collections::BTreeSet::from_iter(of_saved.map(|(_, entry)| entry.closes.follows));
+        let of_saved = BTreeSet::from_iter(of_saved.map(|(_, entry)| entry.closes.follows));
+        let files =
+            self.order.within(..).filter(|(_, it)| self.get(*it).is_some_and(|it| !it.change.is_removal));
+        let files = BTreeSet::from_iter(files.map(|(number, _)| number));
         let mut tokens = Vec::new();
         for (token, entry) in removals {
-            if let Some(first) = entry.closes.first_number()
-                && entry.is_unsent()
-                && of_saved.range(first..).next().is_none_or(|follows| *follows >= entry.closes.follows)
-            {
+            let Some(first) = entry.closes.first_number().filter(|_| entry.is_unsent()) else { continue };
+            let removal = of_saved.range(first..).next();
+            let last_file = files.range(..=entry.closes.follows).next_back();
+            if removal.is_none() || removal >= last_file {
                 tokens.push(token);
             }
         }

@@ -12,7 +12,7 @@ use super::{State, Volume};
 use crate::Result;
 use crate::journal::{Change, Event, Token};
 use crate::order::SETTLE;
-use crate::pending::{Entry, Pending};
+use crate::pending::Pending;
 use crate::tree::Inode;
 
 impl Volume {
@@ -103,18 +103,25 @@ impl Volume {
 
 impl Pending {
     /// What the log gets when this change's file is removed. The change need not have begun.
-    pub(super) fn events_of_removal(&self, token: Token, may_be_in_keel: bool) -> Vec<(Token, Event)> {
+    pub(super) fn events_of_removal(
+        &self,
+        token: Token,
+        change: &Change,
+        may_be_in_keel: bool,
+    ) -> Vec<(Token, Event)> {
         let mut removal = Vec::from_iter(self.follows(token).into_iter().chain([(token, Event::Removed)]));
-        let Some(first) = self.get(token).and_then(|entry| entry.closes.first_number()) else {
-            return if may_be_in_keel { removal } else { vec![(token, Event::Ended)] };
-        };
-        match Vec::from_iter(self.behind(token).take(2))[..] {
+        let first = self.get(token).and_then(|entry| entry.closes.first_number());
+        match (first, &Vec::from_iter(self.behind(token).take(2))[..]) {
+            (_, []) if !may_be_in_keel => return vec![(token, Event::Ended)],
             // What waited for the new bytes must not find the old ones.
-            [] if may_be_in_keel => removal.extend([(token, Event::Skipped), (token, Event::Closed(first))]),
-            [] => return vec![(token, Event::Ended)],
+            (Some(first), []) => removal.extend([(token, Event::Skipped), (token, Event::Closed(first))]),
             // The one that was made from it, perhaps. What waited for this now waits for that.
-            [(_, next)] if !may_be_in_keel && self.get(next).is_some_and(|next| self.may_advance(next)) => {
-                return vec![(token, Event::Ended), (next, Event::Advanced(first))];
+            (Some(first), [(_, next)]) if !may_be_in_keel && self.may_advance(*next) => {
+                return vec![(token, Event::Ended), (*next, Event::Advanced(first))];
+            }
+            // A job that runs again removes its old marker first, which must not stay beside new output.
+            _ if change.replaces.is_some() && !change.path.ends_with('/') => {
+                removal.push((token, Event::Closed(self.order.last() + 1)))
             }
             _ => {}
         }
@@ -129,11 +136,21 @@ impl Pending {
             .filter(|it| it.is_unsent() && it.closes.unsaved().is_empty() && it.waiters.is_empty())?;
         let [heir] = Vec::from_iter(self.removals().at(&new.change.path))[..] else { return None };
         let old = self.get(heir)?;
-        let may_have_left = old.is_inherited
-            || old.failures > 0
-            || old.sending.as_ref().is_some_and(|sending| sending.last_place == 0)
-            || old.closes.unsaved().back().is_some_and(|close| close.revision == old.change.revision);
-        if may_have_left || old.is_displaced || new.is_displaced || new.change.contents.source().is_some() {
+        let may_have_left = old.is_inherited || old.failures > 0;
+        let is_at_the_end =
+            match old.closes.unsaved().back().filter(|close| close.revision == old.change.revision) {
+                Some(removal) => self.number_for(heir) == removal.number,
+                None => {
+                    old.sending.as_ref().is_none_or(|sending| sending.last_place > 0)
+                        && self.order.within(old.closes.follows + 1..).next().is_none()
+                }
+            };
+        if may_have_left
+            || !is_at_the_end
+            || old.is_displaced
+            || new.is_displaced
+            || new.change.contents.source().is_some()
+        {
             return None;
         }
         let replaced = Event::Replaced(new.change.contents.clone(), new.change.attributes);
@@ -145,8 +162,8 @@ impl Pending {
         Some(heir)
     }
 
-    fn may_advance(&self, entry: &Entry) -> bool {
-        entry.sending.is_none() && self.removals_in_the_way(&entry.change.path).next().is_none()
+    fn may_advance(&self, token: Token) -> bool {
+        self.get(token).is_some_and(|it| it.sending.is_none()) && !self.follows_a_removal(token, u64::MAX)
     }
 
     /// A removed file that Keel has never had, and that no place is behind.
