@@ -134,10 +134,10 @@ fn a_refused_file_keeps_its_source_and_its_marker_back_through_a_kill_until_it_i
         head -c 3000000 /dev/urandom | keel cp - keel://demo/reads; keel project set demo --quota 5MB --yes
         start keel://demo m; gzip m/reads; touch m/done; exits 1 quota sync m/done; kill -9 $pid; wait $pid || true
         keel mount -b keel://demo m; exits 1 quota sync m/done; exits 0 'wait for keel://demo/reads.gz' keel pending
-        keel verify keel://demo/reads; exits 3 '' keel cat keel://demo/done
+        keel verify keel://demo/reads; exits 3 'no such' keel cat keel://demo/done
         keel pending --skip-refused; soon keel cat keel://demo/done; exits 1 quota sync m
         keel project set demo --quota unlimited; keel unmount m; keel cat keel://demo/reads.gz | gzip -t
-        exits 3 '' keel cat keel://demo/reads"#);
+        exits 3 'no such' keel cat keel://demo/reads"#);
 }
 
 #[test]
