@@ -328,6 +328,7 @@ fn a_source_stays_if_a_power_cut_takes_the_bytes_of_its_result() {
     with_seeds(3, async |store| {
         let mut site = Site::new(&store).await;
         site.save("source", "rows").await;
+        store.lock().failure = Some(Error::Unavailable("cut off".into()));
         site.append("result", "packed").await;
         site.remove("source", false).await.unwrap();
         site.kill();
@@ -336,6 +337,7 @@ fn a_source_stays_if_a_power_cut_takes_the_bytes_of_its_result() {
                 std::fs::write(file, "").unwrap();
             }
         }
+        store.lock().failure = None;
         site.restart().await;
         site.settle().await;
         assert_eq!(listing(&store), "result= source=rows");

@@ -80,7 +80,7 @@ impl Volume {
             Some(number) => number,
             None if change.is_removal && change.in_doubt.is_empty() => return Ok(Outcome::Removed),
             // "Absent" would hold again after a delete, and a lost attempt could then apply.
-            None => match self.inspect(job.token, change).await? {
+            None => match self.inspect(job).await? {
                 Outcome::Overtaken { latest, is_live: false, .. } => latest,
                 outcome => return Ok(outcome),
             },
@@ -93,7 +93,7 @@ impl Volume {
             Ok(saved @ Outcome::Saved { .. }) => saved,
             Err(Error::Conflict) => {
                 drop(commits);
-                return match self.inspect(job.token, change).await? {
+                return match self.inspect(job).await? {
                     Outcome::Overtaken { latest, .. } if latest == replaces => {
                         Err(Error::Unavailable("the project was being changed".into()))
                     }
@@ -184,12 +184,15 @@ impl Volume {
     }
 
     /// Finds whether a save that was in doubt has applied, and otherwise the path's latest version.
-    async fn inspect(&self, token: Token, change: &Change) -> Result<Outcome> {
+    async fn inspect(&self, job: &Job) -> Result<Outcome> {
+        let (token, change) = (job.token, &job.stages[0].change);
+        // If an earlier try of the first stage has applied, this job's later stages may have too.
+        let is_later_stage = |attempt| job.stages[1..].iter().any(|stage| stage.attempt == attempt);
         // In this order, a save that applies between the two reads is later than `latest`.
         let (latest, is_live) = self.remote.latest(&change.path).await?;
         if !change.in_doubt.is_empty()
             && let Some((attempt, stored)) = self.last_own_save(&change.path, token).await?
-            && change.in_doubt.contains(&attempt)
+            && (change.in_doubt.contains(&attempt) || is_later_stage(attempt))
         {
             return Ok(Outcome::Saved {
                 revision: attempt.revision,
