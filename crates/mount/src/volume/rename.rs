@@ -196,12 +196,8 @@ impl Volume {
         if is_folder {
             return self.redirect(state, rename, target, None).map(|()| true);
         }
-        let now = self.remote.now();
         self.rename_unsent_file(state, *inode, target, new_path)?;
-        rename.move_bases(state, now);
-        state.tree.node_mut(*inode)?.path = new_path.clone();
-        state.pending.extend_holds(new_path, now);
-        self.move_name(state, rename).map(|()| true)
+        self.move_unsent_nodes(state, rename).map(|()| true)
     }
 
     /// Renames a folder that has never been sent, in one frame of the journal, which also removes `target`. The renamed node's save
@@ -225,8 +221,13 @@ impl Volume {
             Some(target) => self.remove_with(state, target, events)?,
             None => state.pending.record(events, now)?,
         }
+        self.move_unsent_nodes(state, rename)
+    }
+
+    fn move_unsent_nodes(&self, state: &mut State, rename: &Rename) -> Result<()> {
+        let now = self.remote.now();
         rename.move_bases(state, now);
-        for inode in inodes {
+        for inode in state.tree.subtree(rename.inode) {
             let node = state.tree.node_mut(inode)?;
             let path = rename.path_for(&node.path)?;
             state.pending.move_hold(&node.path, &path);
