@@ -213,7 +213,7 @@ def test_an_option_that_would_be_ignored_is_refused(fs, name):
 def test_all_that_holds_with_the_oldest_fsspec():
     tests = Path(__file__).parent
     [needed] = tomllib.loads((tests / "../../../pyproject.toml").read_text())["project"]["dependencies"]
-    [oldest] = Path(os.environ["OLDEST_FSSPEC"]).glob(f"lib/*/site-packages/{needed.replace('>=', '-')}.dist-info")
+    [oldest] = Path(os.environ["OLDEST_FSSPEC"]).glob(f"lib/*/site-packages/{needed.replace('>=', '-')}.*")
     path = f"{oldest.parent}:{os.environ.get('PYTHONPATH', '')}"
     files = [__file__, tests / "test_caches.py", tests / "test_several_updates.py"]
     # pandas asks for a later one.
