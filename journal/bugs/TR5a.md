@@ -25,6 +25,14 @@ Two other ways were weighed, and not built.
 
 A denied read takes f+1 or f+2 requests and a round trip to the farthest of those members, where it took one request. So does each project in which `keel ls` finds no right. With fewer than f+1 members in reach, a stranger is told "unavailable", and which servers denied her. A member's read costs what it did.
 
+These are medians in ms for a new process, over the lab's eight sites and delays, on a busy machine. The new side was a development build.
+
+| a stranger's command | 569b872d | now |
+|---|---|---|
+| `cat` | 469 | 981 |
+| `cat --max-stale 1m` | 316 | 685 |
+| `ls`, with 101 projects | 348 | 764 |
+
 ## Tests
 
 `the_proof_that_a_stranger_has_no_right_names_no_member` in `cli/tests/cluster/names.rs`, `a_stranger_is_denied_with_no_proof_and_a_borrowed_delegation_is_refused` in `reads/tests/reads/serving.rs`, and four named `q9_` in `client/tests/core/reads.rs`. Planted: `q9-one-member-denies`, `q9-secondaries-deny`, `q9-a-strangers-own-right-is-proved`.
