@@ -263,8 +263,11 @@ fn w17_a_catalog_gets_back_the_names_removals_and_ended_rights_that_it_has_lost(
         scene.run("una", "cp precious keel://again/a");
         succeeds(&mut scene.0.order(&["revoke", "eve"]));
         forget(&scene.0.path("ann"));
-        // Only the rings are to have the revocation.
+        // Only the rings' servers are to have the revocation.
         fs::remove_dir_all(scene.0.path("ann/orders")).unwrap();
+        for signer in ["ann", "bo"] {
+            fs::remove_file(scene.0.path(signer).join("user.key.kept")).unwrap();
+        }
     });
     fails(&mut scene.keel("una", "project create reef"), 5, "a recovery is not finished");
     assert!(scene.status().contains("no project can be created or removed"));
