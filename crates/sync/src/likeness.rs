@@ -39,6 +39,15 @@ impl Entry {
         self.lack_in(copy).filter(|lack| !(self.is_folder() && *lack == Lack::Time))
     }
 
+    /// What Keel lacks of this local entry. The setgid bit that a folder has from the one above it does not count.
+    pub fn lack_in_keel(&self, saved: &Self, umask: u32) -> Option<Lack> {
+        if self.is_folder() && saved.attributes().mode.is_some() {
+            self.lack_after_download(saved, umask)
+        } else {
+            self.lasting_lack_in(saved)
+        }
+    }
+
     /// What a download of `saved` would lack of this local entry. It makes up what Keel does not have. That counts only if
     /// it would give more permissions, or a program would no longer run.
     pub fn lack_after_download(&self, saved: &Self, umask: u32) -> Option<Lack> {

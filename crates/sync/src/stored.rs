@@ -101,7 +101,12 @@ impl Stored {
     /// Whether a recovery has kept this version without its bytes. Nothing is sent unless one came after the save.
     pub async fn is_lost(&self, user: &User) -> Result<bool> {
         let is_in_doubt = self.stored_in < user.client().era_at(&self.key)?;
-        Ok(is_in_doubt && !Box::pin(user.has_bytes(&self.key, self.number, self.content)).await?)
+        Ok(is_in_doubt && !self.has_bytes(user).await?)
+    }
+
+    /// Whether the ring has this version's bytes now.
+    pub async fn has_bytes(&self, user: &User) -> Result<bool> {
+        Ok(Box::pin(user.has_bytes(&self.key, self.number, self.content)).await?)
     }
 
     pub fn attributes(&self) -> Attributes {

@@ -101,21 +101,27 @@ pub async fn upload(
     condition: Condition,
     labels: &Metadata,
 ) -> Result<Copied> {
-    upload_noting(user, source, to, condition, labels, |_| async { Ok(()) }).await
+    upload_noting(user, source, to, condition, (labels, Attributes::bare(Kind::File)), |_| async { Ok(()) })
+        .await
 }
 
-/// As [`upload`], and calls `note` before each request is sent.
+/// As [`upload`], and calls `note` before each request is sent. What `spared` has takes the place of the source's own.
 pub(crate) async fn upload_noting<Noted: Future<Output = Result<(), Error>>>(
     user: &User,
     source: &Source,
     to: &Remote,
     condition: Condition,
-    labels: &Metadata,
+    (labels, spared): (&Metadata, Attributes),
     note: impl Fn(RequestId) -> Noted,
 ) -> Result<Copied> {
     let (key, mut md5) = (to.key(), Md5::default());
     let (staged, state) = source.stage(user, &key, &mut md5).await?;
-    let destination = State { content: staged.content, stamp: None, ..state };
+    let attributes = Attributes {
+        kind: state.attributes.kind,
+        mode: spared.mode.or(state.attributes.mode),
+        modified: spared.modified.or(state.attributes.modified),
+    };
+    let destination = State { attributes, content: staged.content, stamp: None, ..state };
     let copied = |done, version: Option<VersionNumber>| {
         let stored_in = version.unwrap_or_default().era();
         Copied { done, source: state, destination: State { version, stored_in, ..destination } }
@@ -126,6 +132,7 @@ pub(crate) async fn upload_noting<Noted: Future<Output = Result<(), Error>>>(
         return Ok(copied(Done::Exists(to.address.clone()), None));
     }
     let mut metadata = source.metadata(user, state.attributes, md5).await;
+    metadata.extend(spared.to_labels());
     if state.attributes.kind == Kind::File {
         metadata.extend(labels.clone());
     }
@@ -146,7 +153,7 @@ pub(crate) async fn upload_noting<Noted: Future<Output = Result<(), Error>>>(
     // Another writer has saved the same folder. That is a real conflict only if this save was to change its permissions.
     if is_folder
         && matches!(outcome.value, Outcome::Conflict { live: true, .. })
-        && (condition == Condition::Absent || !has_other_mode(user, key, state.attributes).await?)
+        && (condition == Condition::Absent || !has_other_mode(user, key, attributes).await?)
     {
         return Ok(copied(Done::Exists(to.address.clone()), None));
     }

@@ -1,5 +1,7 @@
 //! `keel sync` never destroys newer work, and never takes a new version for an old one.
 
+mod databases;
+mod histories;
 mod last_copy;
 mod likeness;
 mod secrets;

@@ -27,8 +27,27 @@ const LONGEST_WRITE_SECONDS: i64 = 3600;
 
 const OWNER_WRITES: u32 = 0o200;
 
-/// The `statfs` types of Lustre, GPFS, BeeGFS, CephFS, GFS2 and OCFS2, where a lease may speak for one machine only.
-const CLUSTERED: [u32; 6] = [0x0bd0_0bd0, 0x4750_4653, 0x1983_0326, 0x00c3_6400, 0x0116_1970, 0x7461_636f];
+/// ⚠ The `statfs` types on which a lease rules out every writer. On any other it may speak for one machine only, and an
+/// overlay grants one on a file that is mapped to write.
+const LEASES_HOLD: [u32; 17] = [
+    0xef53,      // ext2 to ext4
+    0x5846_5342, // XFS
+    0x9123_683e, // Btrfs
+    0x2fc1_2fc1, // ZFS
+    0xf2f5_2010, // F2FS
+    0xca45_1a4e, // bcachefs
+    0x3153_464a, // JFS
+    0x0102_1994, // tmpfs
+    0x8584_58f6, // ramfs
+    0x4d44,      // FAT
+    0x2011_bab0, // exFAT
+    0x7366_746e, // ntfs3
+    0x482b,      // HFS+
+    0x1501_3346, // UDF
+    0x9660,      // ISO 9660
+    0x7371_7368, // SquashFS
+    0xe0f5_e1e2, // EROFS
+];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Writer {
@@ -53,7 +72,7 @@ pub(super) fn find_writer(folder: &OwnedFd, name: &OsStr) -> Writer {
 }
 
 impl LocalPath {
-    /// Whether the kernel says that no program has this file open to write.
+    /// Whether the kernel says that no program on this machine has this file open to write.
     pub(crate) fn is_closed(&self) -> bool {
         self.open_parent().is_ok_and(|(folder, name)| hold_writers(&folder, &name).is_some())
     }
@@ -89,7 +108,7 @@ fn is_on(file: &File, types: &[u32]) -> bool {
 fn by_lease(file: &File, lease: &io::Result<()>) -> Writer {
     let is_on = |types: &[u32]| is_on(file, types);
     match lease {
-        Ok(()) if !is_on(&CLUSTERED) => Writer::Absent,
+        Ok(()) if is_on(&LEASES_HOLD) => Writer::Absent,
         Err(error) if error.kind() == io::ErrorKind::WouldBlock && !is_on(&REMOTE) => Writer::Found,
         _ => Writer::Unknown,
     }

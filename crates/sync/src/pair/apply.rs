@@ -1,12 +1,13 @@
 //! Carries out a sync's plan. Unless the sync is forced, each change is on condition that the destination
 //! is still as it was listed, and each is noted in the record once it is done.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Class, Error, Kind, User, WHOLE, printable};
+use keel_client::{Attributes, Class, Error, Kind, User, WHOLE, printable};
 use keel_proof::content::Content;
 use keel_proof::{Condition, Metadata, Op, RequestId};
 
@@ -35,7 +36,9 @@ pub struct Applier<'a> {
 
 impl Applier<'_> {
     pub async fn run(&self, plan: Plan, report: &mut Report) {
-        let Plan { mut obstacles, updates, mut strays, .. } = plan;
+        let Plan { mut obstacles, mut updates, mut strays, .. } = plan;
+        let in_place = updates.iter_mut().filter(|update| !update.is_change());
+        self.remove(in_place.flat_map(|database| std::mem::take(&mut database.logs)).collect(), report).await;
         // Keel can hold a file and a folder of one name, so there nothing has to go first.
         if !self.is_download() {
             strays.append(&mut obstacles);
@@ -83,17 +86,26 @@ impl Applier<'_> {
         let errors = report.errors.len();
         self.prepare_folders(folders, report);
         let is_complete = Cell::new(report.errors.len() == errors);
-        let job = async |update: Update| {
+        let logs_removed = RefCell::new(Vec::new());
+        let job = async |mut update: Update| {
             // ⚠ What has taken a new local name may be a file that is about to be deleted, under another spelling.
             let is_new_here = self.is_download() && update.old.is_none();
             let is_harmless =
                 |error: &anyhow::Error| error.is::<UntrustedLink>() || is_conflict(error) && !is_new_here;
-            self.update(update).await.inspect_err(|error| is_complete.update(|is| is && is_harmless(error)))
+            let logs = std::mem::take(&mut update.logs);
+            let done = self.update(update).await;
+            let done = done.inspect_err(|error| is_complete.update(|is| is && is_harmless(error)))?;
+            let removed = join_all(logs.into_iter().map(|log| self.remove_file(log))).await;
+            logs_removed.borrow_mut().extend(removed);
+            Ok(done)
         };
         let jobs = updates.into_iter().map(|update| (update.source.size(), job(update)));
         let given_up =
             run_jobs(jobs, |result| self.count(result, &mut report.copied, &mut report.errors)).await;
         report.copied.undone += given_up;
+        for removed in logs_removed.take() {
+            self.count(removed, &mut report.deleted, &mut report.errors);
+        }
         self.report_folders(folders, report);
         is_complete.get() && given_up == 0
     }
@@ -174,13 +186,15 @@ impl Applier<'_> {
 
     async fn update_in_keel(
         &self,
-        Update { name, source, old, action }: Update,
+        Update { name, source, old, action, attributes, .. }: Update,
         to: &Remote,
     ) -> Result<Copied> {
         let condition = self.condition(old.as_ref());
         let note = |request| self.note_sent(&name, request);
-        let save =
-            async |source| upload_noting(self.user(), &source, to, condition, &Metadata::new(), note).await;
+        let spared = attributes_besides(attributes, source.attributes());
+        let save = async |source| {
+            upload_noting(self.user(), &source, to, condition, (&Metadata::new(), spared), note).await
+        };
         if let (Action::SetAttributes(content), Some(Entry::Keel(old))) = (action, old) {
             return Ok(Copied {
                 source: source.state(content),
@@ -193,7 +207,7 @@ impl Applier<'_> {
         }
     }
 
-    async fn update_local(&self, Update { name, source, old, action }: Update) -> Result<Copied> {
+    async fn update_local(&self, Update { name, source, old, action, .. }: Update) -> Result<Copied> {
         let file = source.stored().context("there is nothing to copy")?;
         let attributes = file.attributes();
         let path = self.local_path(&name, attributes.kind).with_context(|| file.address.to_string())?;
@@ -245,7 +259,6 @@ impl Applier<'_> {
         folders.iter().for_each(|(_, folder)| _ = folder.path.prepare_folder(folder.attributes));
         let mut removed = |(name, done): (String, Done)| {
             staying.remove(&name);
-            self.note(&name, None);
             done
         };
         let job = async |removal: Removal| Ok((removal.name.clone(), self.remove_file(removal).await?));
@@ -259,6 +272,7 @@ impl Applier<'_> {
             match folder.path.remove_folder().with_context(|| format!("cannot delete {}", folder.path)) {
                 Ok(true) => {
                     let done = Done::Local(LocalChange::Deleted, folder.path, Kind::Folder);
+                    self.note(&name, None);
                     report.deleted.done.push(removed((name, done)));
                 }
                 Ok(false) => _ = folder.path.finish_folder(folder.attributes),
@@ -270,7 +284,12 @@ impl Applier<'_> {
         blocked
     }
 
-    async fn remove_file(&self, Removal { name, entry, left }: Removal) -> Result<Done> {
+    async fn remove_file(&self, removal: Removal) -> Result<Done> {
+        let name = removal.name.clone();
+        self.delete(removal).await.inspect(|_| self.note(&name, None))
+    }
+
+    async fn delete(&self, Removal { name, entry, left }: Removal) -> Result<Done> {
         match &entry {
             Entry::Keel(file) => {
                 let delete = Op::Delete { condition: self.condition(Some(&entry)) };
@@ -342,6 +361,15 @@ impl Applier<'_> {
 
     fn user(&self) -> &User {
         self.pair.session.user
+    }
+}
+
+/// Those of the `wanted` attributes that the source does not have itself.
+fn attributes_besides(wanted: Attributes, own: Attributes) -> Attributes {
+    Attributes {
+        kind: wanted.kind,
+        mode: wanted.mode.filter(|_| wanted.mode != own.mode),
+        modified: wanted.modified.filter(|_| wanted.modified != own.modified),
     }
 }
 

@@ -120,6 +120,22 @@ impl Judge<'_> {
         Ok(Action::Copy(left))
     }
 
+    /// The source's attributes, but for those of a local file that are as the last sync left them. A download may have
+    /// been unable to set those, so they stand for what Keel had then.
+    pub fn attributes_to_send(&self, name: &str, source: &Entry, action: &Action) -> Attributes {
+        let mut wanted = source.attributes();
+        let (Entry::Local(_), Some(last)) = (source, self.last(name)) else { return wanted };
+        let Agreed { source: State { attributes: here, .. }, destination: State { attributes: there, .. } } =
+            last;
+        if wanted.kind == there.kind && wanted.mode == here.mode {
+            wanted.mode = there.mode.or(wanted.mode);
+        }
+        if matches!(action, Action::SetAttributes(_)) && wanted.modified == here.modified {
+            wanted.modified = there.modified.or(wanted.modified);
+        }
+        wanted
+    }
+
     /// Whether the source is local, and the last sync found this name in another mount.
     pub fn was_elsewhere(&self, name: &str) -> bool {
         self.source.is_none() && self.record.disk(name).is_some_and(|disk| !self.disks.is_at(name, disk))

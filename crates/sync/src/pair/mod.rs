@@ -9,6 +9,7 @@
 mod apply;
 mod doubt;
 mod judge;
+mod logs;
 mod plan;
 pub(crate) mod record;
 mod watch;

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
-use keel_client::{Draft, Error, printable};
+use keel_client::{Attributes, Draft, Error, printable};
 use keel_proof::content::Content;
 
 use super::doubt::{doubt, is_dated_back};
 use super::judge::{Action, Judge};
+use super::logs::OldLogs;
 use super::record::Record;
 use super::{Options, Pair, Side};
 use crate::listing::{folders_above, split};
@@ -46,6 +47,8 @@ pub struct Plan {
     /// What was left out, on either side.
     pub excluded: Exclusions,
     pub outward_links: Vec<OutwardLink>,
+    /// The files that a sync has copied and the source has since removed, which stay for want of `--delete`.
+    pub left_behind: Vec<String>,
 }
 
 /// What a plan does with a name.
@@ -63,6 +66,10 @@ pub struct Update {
     /// What the destination has under this name.
     pub old: Option<Entry>,
     pub action: Action,
+    /// What the destination is to have. See [`Judge::attributes_to_send`].
+    pub attributes: Attributes,
+    /// This database's logs that only the destination has. They go as soon as it has arrived.
+    pub logs: Vec<Removal>,
 }
 
 pub struct Removal {
@@ -180,14 +187,19 @@ impl Plan {
         });
         let [obstacles, strays] = [&self.obstacles, &self.strays]
             .map(|removals| removals.iter().map(|it| (Change::Delete, &*it.name)));
-        obstacles.chain(updates).chain(strays)
+        obstacles.chain(updates).chain(self.logs().map(|log| (Change::Delete, &*log.name))).chain(strays)
+    }
+
+    fn logs(&self) -> impl Iterator<Item = &Removal> {
+        self.updates.iter().flat_map(|update| &update.logs)
     }
 
     /// How many bytes each change of a file moves.
     pub fn sizes(&self) -> Vec<u64> {
         let copies =
             self.updates.iter().filter(|update| update.is_change()).map(|update| (&update.source, true));
-        let removals = self.obstacles.iter().chain(&self.strays).map(|removal| (&removal.entry, false));
+        let removals = self.obstacles.iter().chain(&self.strays).chain(self.logs());
+        let removals = removals.map(|removal| (&removal.entry, false));
         let files = copies.chain(removals).filter(|(entry, _)| !entry.is_folder());
         files.map(|(entry, moves)| if moves { entry.size() } else { 0 }).collect()
     }
@@ -218,7 +230,8 @@ impl Plan {
                 old.entry(folder.into()).or_insert(Entry::Implied);
             }
         }
-        let strays = old.extract_if(.., |name, _| !source.entries.contains_key(name)).collect();
+        let mut strays = old.extract_if(.., |name, _| !source.entries.contains_key(name)).collect();
+        let logs = OldLogs::take(&mut strays, &mut source, judge.user, &mut self.errors).await;
         let mut blocked = self.add_removals(judge, strays, &source, &destination).await;
         for unreadable in
             destination.unstorable.iter().filter(|entry| source.has_name(&entry.name) && !judge.options.force)
@@ -235,6 +248,7 @@ impl Plan {
         }
         source.entries.retain(|name, _| !blocked.hold(name));
         self.add_updates(judge, source.entries, old).await;
+        logs.add_to(self, judge).await;
         self.errors.extend(source.unstorable.into_iter().map(anyhow::Error::new));
         if self.errors.iter().any(forbids_deletes) {
             self.hold_deletes();
@@ -248,7 +262,8 @@ impl Plan {
         let is_idle = |update: &Update| {
             !update.is_change() || update.is_only_a_folders_time() && record.get(&update.name).is_some()
         };
-        self.obstacles.is_empty() && self.strays.is_empty() && self.updates.iter().all(is_idle)
+        self.obstacles.iter().chain(&self.strays).chain(self.logs()).next().is_none()
+            && self.updates.iter().all(is_idle)
     }
 
     /// Keel can hold both `a` and `a/b`, as when two writers race, but a disk cannot. The folder is copied, unless
@@ -310,6 +325,13 @@ impl Plan {
         let mut strays = stream::iter(strays).map(judged).buffered(AT_ONCE);
         while let Some((name, entry, verdict)) = strays.next().await {
             let obstructed = obstructed_name(&name, source);
+            if verdict.is_none()
+                && obstructed.is_none()
+                && !entry.is_folder()
+                && judge.record.get(&name).is_some()
+            {
+                self.left_behind.push(name.clone());
+            }
             let verdict = match (verdict.filter(|_| !occupied.contains(&name)), obstructed) {
                 (Some(_), _) if matches!(entry, Entry::Implied) => continue,
                 (Some(verdict), _) => verdict,
@@ -330,6 +352,7 @@ impl Plan {
         }
         self.obstacles.reverse();
         self.strays.reverse();
+        self.left_behind.reverse();
         blocked
     }
 
@@ -372,7 +395,8 @@ impl Plan {
         let judged = async |(mut old, name, mut source): (Option<Entry>, String, Entry)| {
             let action =
                 judge.update(&name, &mut source, old.as_mut()).await.with_context(|| printable(&name))?;
-            Ok(Update { name, source, old, action })
+            let attributes = judge.attributes_to_send(&name, &source, &action);
+            Ok(Update { name, source, old, action, attributes, logs: Vec::new() })
         };
         let pairs = sources.into_iter().map(|(name, source)| (old.remove(&name), name, source));
         let mut updates = stream::iter(pairs).map(judged).buffered(AT_ONCE);
@@ -391,7 +415,7 @@ impl Update {
     }
 
     pub fn is_only_a_folders_time(&self) -> bool {
-        let has_same_mode = |old: &Entry| old.attributes().mode == self.source.attributes().mode;
+        let has_same_mode = |old: &Entry| old.attributes().mode == self.attributes.mode;
         self.source.is_folder() && self.old.as_ref().is_some_and(has_same_mode)
     }
 }

@@ -15,14 +15,14 @@ use super::show::{Line, printable};
 use super::user_ctx::UserCtx;
 
 /// How many files are compared at once.
-pub const AT_ONCE: usize = 64;
+const AT_ONCE: usize = 64;
 
 /// List the files that differ between two folders, snapshots or times.
 #[derive(clap::Args)]
 #[command(
     after_help = "Each line begins with + for a file that only the second has, - for one that only the first \
-has, M for other bytes, or ~ for the same bytes with other permissions, labels or modification time. A subfolder with other \
-permissions has ~ too. Nothing is printed if the two are the same.
+has, M for other bytes, or ~ for the same bytes with other permissions, labels or modification time. A folder with other \
+permissions has ~ too. Nothing is printed if the two are the same, and then `keel publish` changes nothing.
 
 Examples:
   keel diff keel://demo@paper-1 keel://demo
@@ -67,25 +67,49 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
                 );
             }
         };
-    let lack = |first: &Entry, second: &Entry| match (first, second) {
-        (local @ Entry::Local(_), saved) | (saved, local @ Entry::Local(_)) => {
-            local.lack_after_download(saved, user_ctx.umask)
+    let mut differences = match (&args.first, &args.second) {
+        (Place::Keel(_), Place::Keel(_)) => {
+            differences(&user_ctx.user, first, second, lack_in_either).await?
         }
-        _ => first.lasting_lack_in(second).or(second.lasting_lack_in(first)),
+        (Place::Keel(_), _) => changes_to_save(user_ctx, first, second).await?,
+        _ => changes_to_save(user_ctx, second, first).await?.into_iter().map(Difference::reversed).collect(),
     };
-    let mut differences = differences(&user_ctx.user, first, second, lack).await?;
-    // A folder that only one side has shows by its files, and the top keeps its own permissions in a copy.
-    differences.retain(|it| match (&it.first, &it.second) {
-        (Some(first), Some(second)) if first.is_folder() => {
-            !it.name.is_empty() && lack(first, second).is_some()
-        }
-        (first, second) => !first.iter().chain(second).all(Entry::is_folder),
-    });
-    user_ctx.show(differences.iter().map(Difference::line))
+    // A project's top has no permissions.
+    if [&args.first, &args.second].iter().any(|place| matches!(place, Place::Keel(at) if at.path.is_empty()))
+    {
+        differences.retain(|it| !it.name.is_empty());
+    }
+    let nexts = differences.iter().skip(1).map(Some).chain([None]);
+    let shown =
+        differences.iter().zip(nexts).filter(|(it, next)| !next.is_some_and(|next| it.shows_by(next)));
+    user_ctx.show(shown.map(|(it, _)| it.line()))
+}
+
+fn lack_in_either(first: &Entry, second: &Entry) -> Option<Lack> {
+    first.lasting_lack_in(second).or(second.lasting_lack_in(first))
+}
+
+/// What must change for Keel to have all that is local, and no more.
+pub async fn changes_to_save(
+    user_ctx: &UserCtx,
+    mut saved: Entries,
+    local: Entries,
+) -> Result<Vec<Difference>> {
+    forget_lost(&user_ctx.user, &mut saved, &local).await?;
+    differences(&user_ctx.user, saved, local, |saved, local| local.lack_in_keel(saved, user_ctx.umask)).await
+}
+
+/// Rule T6: takes out of `saved` the files whose bytes a recovery has lost, so that they are saved again.
+async fn forget_lost(user: &User, saved: &mut Entries, local: &Entries) -> Result<()> {
+    let files = local.keys().filter_map(|name| Some((name, saved.get(name)?.stored()?)));
+    let checks = files.map(async |(name, file)| anyhow::Ok(file.is_lost(user).await?.then_some(name)));
+    let lost: Vec<_> = stream::iter(checks).buffer_unordered(AT_ONCE).try_collect().await?;
+    lost.into_iter().flatten().for_each(|name| _ = saved.remove(name));
+    Ok(())
 }
 
 /// The names at which the two differ, in order. `lack` compares two entries that have the same bytes.
-pub async fn differences(
+async fn differences(
     user: &User,
     first: Entries,
     second: Entries,
@@ -143,7 +167,18 @@ async fn entries_in(
 }
 
 impl Difference {
+    fn reversed(self) -> Self {
+        Self { first: self.second, second: self.first, ..self }
+    }
+
+    /// Whether this is a folder that only one side has, and `next` is in it.
+    fn shows_by(&self, next: &Self) -> bool {
+        let is_on_one_side = self.first.is_none() || self.second.is_none();
+        is_on_one_side && self.name.ends_with('/') && next.name.starts_with(&self.name)
+    }
+
     fn line(&self) -> Line {
+        let name = if self.name.is_empty() { "./" } else { &self.name };
         let (sign, change) = match (&self.first, &self.second) {
             (None, _) => ('+', "added"),
             (_, None) => ('-', "removed"),
@@ -156,8 +191,8 @@ impl Difference {
                 .map(|it| json!({ "size": it.size(), "version": it.stored().map(|file| file.number.0) }))
         };
         Line {
-            text: format!("{sign} {}", printable(&self.name)),
-            json: json!({ "path": self.name, "change": change, "first": side(&self.first), "second": side(&self.second) }),
+            text: format!("{sign} {}", printable(name)),
+            json: json!({ "path": name, "change": change, "first": side(&self.first), "second": side(&self.second) }),
         }
     }
 }

@@ -114,7 +114,7 @@ pub fn name_links(links: &[OutwardLink]) -> impl Iterator<Item = String> {
     )
 }
 
-fn counted(count: usize, thing: &str) -> String {
+pub fn counted(count: usize, thing: &str) -> String {
     format!("{count} {thing}{}", if count == 1 { "" } else { "s" })
 }
 

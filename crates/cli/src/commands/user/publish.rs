@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Class, Error, Publication, User};
 use keel_proof::limits::PUBLISHED_CHANGES;
 use keel_proof::{Condition, Metadata, Refusal};
@@ -12,7 +11,7 @@ use serde_json::json;
 
 use super::address::Address;
 use super::consent::Consent;
-use super::diff::{AT_ONCE, Difference, differences};
+use super::diff::{Difference, changes_to_save};
 use super::exit::{self, Reworded, usage};
 use super::folder::{Picking, tell_findings};
 use super::progress::Progress;
@@ -89,9 +88,7 @@ async fn publish(
     spare_folders_of_excluded(&mut old, &local);
     tell_findings(user_ctx, &excludes, &local.excluded, &local.outward_links, true);
     let [had, files] = [&old, &local].map(|side| side.entries.values().filter(|it| !it.is_folder()).count());
-    forget_lost(&user_ctx.user, &mut old, &local).await?;
-    let mut changes =
-        differences(&user_ctx.user, old.entries, local.entries, |old, new| new.lasting_lack_in(old)).await?;
+    let mut changes = changes_to_save(user_ctx, old.entries, local.entries).await?;
     // A project's top has no marker, and a folder without one needs no delete.
     changes.retain(|it| {
         let has_version = it.second.is_some() || it.first.as_ref().is_some_and(|old| old.stored().is_some());
@@ -147,15 +144,6 @@ fn spare_folders_of_excluded(old: &mut Listing, local: &Listing) {
         let folders = name.match_indices('/').map(|(at, _)| &name[..=at]);
         folders.filter(|it| !local.entries.contains_key(*it)).for_each(|it| _ = old.entries.remove(it));
     }
-}
-
-/// Rule T6: takes out of `old` the files whose bytes a recovery has lost, so that they are saved again.
-async fn forget_lost(user: &User, old: &mut Listing, local: &Listing) -> Result<()> {
-    let files = local.entries.keys().filter_map(|name| Some((name, old.entries.get(name)?.stored()?)));
-    let checks = files.map(async |(name, file)| anyhow::Ok(file.is_lost(user).await?.then_some(name)));
-    let lost: Vec<_> = stream::iter(checks).buffer_unordered(AT_ONCE).try_collect().await?;
-    lost.into_iter().flatten().for_each(|name| _ = old.entries.remove(name));
-    Ok(())
 }
 
 /// Asks if that cannot be undone, or leaves under half as many files, as a wrong folder on either side would.

@@ -12,7 +12,7 @@ use super::address::{Place, When};
 use super::batch::Batch;
 use super::consent::Consent;
 use super::exit::{note, usage};
-use super::folder::{Picking, line, require_slash_on_link, tell, tell_findings};
+use super::folder::{Picking, counted, line, require_slash_on_link, tell, tell_findings};
 use super::progress::Progress;
 use super::show::{self, Line, printable};
 use super::user_ctx::UserCtx;
@@ -96,6 +96,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let mut plan = pair.plan().await?;
     user_ctx.remember()?;
     tell_findings(user_ctx, &options.excludes, &plan.excluded, &plan.outward_links, is_upload);
+    tell_left_behind(user_ctx, &plan.left_behind);
     if plan.is_idle && plan.errors.is_empty() {
         let text = format!("nothing to do: {} files are the same", plan.unchanged());
         user_ctx.show([Line { text, json: json!({ "unchanged": plan.unchanged() }) }])?;
@@ -183,6 +184,16 @@ fn intentions(plan: &Plan) -> impl Iterator<Item = Line> {
             json: json!({ "would": action, "path": name }),
         }
     })
+}
+
+fn tell_left_behind(user_ctx: &UserCtx, names: &[String]) {
+    let Some(first) = names.first() else { return };
+    let text = format!(
+        "the destination keeps {} that the source has removed, such as {}; see --delete",
+        counted(names.len(), "file"),
+        printable(first)
+    );
+    tell(user_ctx, &text, json!({ "left_behind": names.len() }));
 }
 
 fn tell_kept(user_ctx: &UserCtx, Kept { path, files, bytes, .. }: &Kept) {

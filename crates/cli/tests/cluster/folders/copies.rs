@@ -346,9 +346,12 @@ fn a_diff_shows_a_subfolder_with_other_permissions() {
         "umask 022; mkdir -p d/secret d/piped; chmod 700 d/secret; keel cp -r d keel://demo/d; keel rm keel://demo/d/piped/
          echo 1 > d/piped/f; keel cp d/piped/f keel://demo/d/piped/f",
     );
+    assert_eq!(shell.run("diff keel://demo/d d"), "~ piped/\n");
+    shell.run("publish d keel://demo/d");
     assert_eq!(shell.run("diff keel://demo/d d"), "");
     shell.script("mkdir lab; chmod g+s lab; keel sync keel://demo/d lab/d");
     assert_eq!(shell.run("diff keel://demo/d lab/d"), "");
+    shell.run("publish lab/d keel://demo/d");
     shell.script("chmod 755 d/secret");
     assert_eq!(shell.run("diff keel://demo/d d"), "~ secret/\n");
 }

@@ -321,3 +321,42 @@ fn a_sync_that_cannot_narrow_a_colleagues_file_says_so() {
          test \"$(stat -c '%a %u' shared/f) $(ls -A shared)\" = '664 4321 f'; rm shared/f; fetch; test $(stat -c %a shared/f) = 600",
     );
 }
+
+#[test]
+fn a_file_is_kept_where_a_lease_may_miss_its_writer() {
+    // The mapping outlives its descriptor, which hides it from an overlay's lease.
+    with_own_mounts(&format!(
+        r#"{IGNORES_CASE}
+         mkdir lower upper work top; mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work top top
+         echo first | keel cp - keel://demo/d/log; for at in disk top; do keel sync keel://demo/d $at/d; done
+         echo later | keel cp - keel://demo/d/log
+         keel sync keel://demo/d disk/d; grep -r first disk/d/.keel-kept-*
+         python3 -c 'import ctypes, os
+libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
+file = os.open("top/d/log", os.O_RDWR); mapped = libc.mmap(None, 5, 3, 1, file, 0); os.close(file)
+os.system("keel sync keel://demo/d top/d"); ctypes.memmove(mapped, b"found", 5)'
+         grep -r found top/d"#
+    ));
+}
+
+#[test]
+fn a_sync_sends_no_permissions_that_the_last_download_could_not_set() {
+    with_own_mounts(
+        "mkdir -p up/sub; chmod 775 up/sub; echo 1 > up/sub/f; cp -a up shared; chown 4321 shared/sub
+         chmod 775 up/sub; keel sync up keel://demo/s; both() { setpriv --bounding-set=-fowner keel sync $1 $2; }
+         mode() { rm -rf out; keel cp -r keel://demo/s out > log; stat -c %a out/sub; }
+         both keel://demo/s shared; chmod 700 up/sub; keel sync up keel://demo/s; both keel://demo/s shared
+         sleep 1.1; touch shared/sub/new; both shared keel://demo/s; test $(mode) = 700; test -e out/sub/new
+         chmod 750 shared/sub; both shared keel://demo/s; test $(mode) = 750",
+    );
+}
+
+#[test]
+fn an_edit_on_a_disk_without_permissions_leaves_those_in_keel() {
+    with_own_mounts(&format!(
+        "{IGNORES_CASE}
+         mkdir -p up/sub; echo 1 > up/sub/secret; chmod 700 up/sub; chmod 600 up/sub/secret; keel sync up keel://demo/s
+         keel sync keel://demo/s disk/s; echo 22 > disk/s/sub/secret; touch -d tomorrow disk/s/sub; keel sync disk/s keel://demo/s
+         keel cp -r keel://demo/s out; test \"$(stat -c '%a' out/sub out/sub/secret | xargs) $(cat out/sub/secret)\" = '700 600 22'"
+    ));
+}

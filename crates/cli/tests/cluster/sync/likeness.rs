@@ -14,7 +14,7 @@ fn diff_shows_and_publish_saves_the_permissions_that_keel_lacks() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(&format!("{PIPED}; keel diff keel://demo/r r > diff"));
-    assert_eq!(super::text(&shell, "diff"), "~ run\n~ secret\n~ staff/\n");
+    assert_eq!(super::text(&shell, "diff"), "~ ./\n~ plain\n~ run\n~ secret\n~ staff/\n~ staff/list\n");
     shell.script("keel publish r keel://demo/r; keel cp -r keel://demo/r back");
     let state = |top| shell.script(&format!("cd {top}; stat -c '%a %Y' plain run secret staff"));
     assert_eq!(state("back"), state("r"));
@@ -193,4 +193,14 @@ async fn a_save_with_no_condition_is_never_said_to_have_met_a_conflict() {
     let saved = user.keeping_mode(key, always, Default::default(), save).await;
     let Err(Error::Unknown { request, .. }) = saved else { panic!("{saved:?}") };
     assert!(matches!(user.recall(key, request).await, Err(Error::Expired)));
+}
+
+#[test]
+fn diff_shows_the_top_folder_and_empty_ones() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p r/old r/full; echo 1 > r/full/a; chmod 700 r; keel publish r keel://demo/r");
+    shell.script("chmod 755 r; rm -r r/old r/full; mkdir -p r/new/er");
+    assert_eq!(shell.run("diff keel://demo/r r"), "~ ./\n- full/a\n+ new/er/\n- old/\n");
+    assert_eq!(shell.run("diff r keel://demo/r"), "~ ./\n+ full/a\n- new/er/\n+ old/\n");
 }

@@ -12,7 +12,7 @@ use crate::harness::{Cluster, Process, eventually, succeeds};
 use crate::projects::Shell;
 
 /// Starts a watch, whose standard error goes to the file `log`, and waits for its first round.
-fn watch(shell: &Shell, log: &str, arguments: &str) -> Process {
+pub fn watch(shell: &Shell, log: &str, arguments: &str) -> Process {
     let mut command = shell.command(&format!("sync --watch --scan-every 24h {arguments}"));
     let [out, log_file] =
         [format!("{log}.out"), log.into()].map(|name| File::create(shell.path(&name)).unwrap());
@@ -22,16 +22,16 @@ fn watch(shell: &Shell, log: &str, arguments: &str) -> Process {
 }
 
 #[track_caller]
-fn says(shell: &Shell, log: &str, words: &str) {
+pub fn says(shell: &Shell, log: &str, words: &str) {
     eventually(&format!("the watch says {words:?}"), || text(shell, log).contains(words));
 }
 
-fn stop(mut watch: Process) -> Option<i32> {
+pub fn stop(mut watch: Process) -> Option<i32> {
     watch.signal(Signal::TERM);
     watch.0.wait().unwrap().code()
 }
 
-fn in_keel(shell: &Shell, name: &str) -> Option<Vec<u8>> {
+pub fn in_keel(shell: &Shell, name: &str) -> Option<Vec<u8>> {
     let output = shell.command(&format!("cat keel://demo/{name}")).output().unwrap();
     output.status.success().then_some(output.stdout)
 }

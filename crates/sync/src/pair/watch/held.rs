@@ -146,7 +146,7 @@ impl Planned {
 }
 
 fn deletes(plan: &Plan) -> impl Iterator<Item = &str> {
-    plan.changes().filter(|(change, _)| *change == Change::Delete).map(|(_, name)| name)
+    plan.obstacles.iter().chain(&plan.strays).map(|removal| &*removal.name)
 }
 
 /// A file that has become a folder is replaced at once, as one that has new bytes is.

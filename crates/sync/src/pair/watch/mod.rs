@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use keel_client::Kind;
 
+use super::logs::companions;
 use super::{FLUSH_EVERY, Pair, Plan, Report};
 use crate::growing::Changed;
 use crate::scope::Scope;
@@ -126,7 +127,12 @@ impl<'a> Watch<'a> {
         if changes.next_scan <= began || changes.schedule.is_hurried {
             scope = Scope::whole();
         } else {
-            names.keys().for_each(|name| scope.add(name));
+            for name in names.keys() {
+                scope.add(name);
+                if !name.is_empty() && !name.ends_with('/') {
+                    companions(name).for_each(|companion| scope.add(&companion));
+                }
+            }
             self.held.widen(&mut scope, &names);
         }
         let oldest = names.values().copied().chain(changes.blind_since).min().unwrap_or(began);

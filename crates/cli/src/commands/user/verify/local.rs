@@ -7,12 +7,21 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use keel_client::Kind;
 use keel_proof::Key;
-use keel_sync::{Entry, Lack, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
+use keel_sync::{Address, Entry, Lack, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
 use super::AT_ONCE;
 use crate::commands::user::user_ctx::{Stored, UserCtx};
 
 const LOST: &str = "Keel has lost its bytes; save it again";
+
+/// How what is on this machine differs from a download.
+#[derive(Default)]
+pub struct Findings {
+    pub unsaved: Vec<Unsaved>,
+    pub extras: Vec<Address>,
+    pub outward_links: Vec<OutwardLink>,
+    pub has_other_top: bool,
+}
 
 pub struct Unsaved {
     pub path: LocalPath,
@@ -68,8 +77,25 @@ pub async fn check_folder(
     Ok(unsaved)
 }
 
+/// What a download would have, and the local folder lacks. A folder is named only if nothing in it is.
+pub fn extras(local: &Listing, saved: &Listing) -> Vec<Address> {
+    let mut extras: Vec<Address> = Vec::new();
+    let only_saved = saved.entries.iter().filter(|(name, _)| !local.entries.contains_key(*name));
+    for file in only_saved.filter_map(|(_, entry)| entry.stored()) {
+        extras.pop_if(|last| last.is_folder() && file.address.path.starts_with(&last.path));
+        extras.push(file.address.clone());
+    }
+    extras
+}
+
+/// Whether a new download's top folder would have other permissions. No copy into an existing folder changes those.
+pub fn has_other_top(local: &Listing, saved: &Listing, umask: u32) -> bool {
+    let tops = local.entries.get("").zip(saved.entries.get(""));
+    tops.is_some_and(|(local, saved)| local.lack_after_download(saved, umask).is_some())
+}
+
 /// How a download of `name` would differ from `local`. Folders' times are not compared, since any
-/// temporary file moves them, and neither are the top's permissions, which a download may leave alone.
+/// temporary file moves them, and the top's permissions are left to [`has_other_top`].
 async fn difference(
     user_ctx: &UserCtx,
     name: &str,
@@ -77,7 +103,7 @@ async fn difference(
     saved: &Listing,
     lost: &BTreeSet<&Key>,
 ) -> Result<Option<&'static str>> {
-    if name.is_empty() {
+    if name.is_empty() && saved.entries.get(name).is_none_or(Entry::is_folder) {
         return Ok(None);
     }
     let other_kind = name.strip_suffix('/').map_or_else(|| format!("{name}/"), str::to_owned);

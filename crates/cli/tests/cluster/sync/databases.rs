@@ -1,0 +1,118 @@
+//! An old log never stays beside a newer database.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+
+use super::watching::{in_keel, stop, watch};
+use crate::harness::{Cluster, Process, eventually};
+use crate::projects::Shell;
+
+/// Adds as many rows as each line of its input says, and closes the database when that ends.
+const PROGRAM: &str = "
+import sqlite3, sys
+db = sqlite3.connect(sys.argv[1], isolation_level=None)
+db.execute('pragma journal_mode = wal')
+db.execute('create table if not exists samples (note)')
+for line in sys.stdin:
+    for _ in range(int(line)):
+        db.execute('insert into samples values (?)', ('x' * 100,))
+    print(flush=True)
+db.close()";
+
+struct Database(Process);
+
+impl Database {
+    fn open(shell: &Shell, folder: &str) -> Self {
+        std::fs::create_dir_all(shell.path(folder)).unwrap();
+        let mut python = Command::new("python3");
+        python.args(["-c", PROGRAM]).arg(shell.path(folder).join("samples.db"));
+        Self(Process(python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()))
+    }
+
+    fn add(&mut self, rows: u32) {
+        writeln!(self.0.0.stdin.as_mut().unwrap(), "{rows}").unwrap();
+        BufReader::new(self.0.0.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    }
+
+    fn close(mut self) {
+        assert!(self.0.0.wait().unwrap().success());
+    }
+}
+
+/// It opens a copy, since even a reader changes the files.
+fn rows(shell: &Shell, folder: &str) -> String {
+    shell.script(&format!(
+        "rm -rf copy; cp -r {folder} copy
+         python3 -c 'import sqlite3; print(*sqlite3.connect(\"copy/samples.db\").execute(\"select count(*) from samples\").fetchone())'"
+    ))
+}
+
+#[test]
+fn a_database_that_was_open_during_one_sync_comes_back_with_all_its_rows() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let all = "keel sync lab keel://demo/lab; keel sync keel://demo/lab keel://demo/too; keel sync keel://demo/too back";
+    let mut database = Database::open(&shell, "lab");
+    database.add(10);
+    shell.script(&format!("seq 99 | tee lab/travel > lab/travel-journal; {all}"));
+    assert_eq!(rows(&shell, "back"), "10\n");
+    database.add(200);
+    database.close();
+    shell.script(&format!("rm lab/travel-journal; {all}; keel sync keel://demo/lab new"));
+    assert_eq!([rows(&shell, "back"), rows(&shell, "new")], ["210\n"; 2]);
+    assert_eq!(shell.script("ls back"), "samples.db\ntravel\ntravel-journal\n");
+    let said = shell.script("keel sync lab keel://demo/lab 2>&1");
+    assert!(said.contains("keeps 1 file that the source has removed, such as travel-journal"), "{said}");
+}
+
+#[test]
+fn a_watch_takes_a_closed_databases_log_away() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut database = Database::open(&shell, "lab");
+    database.add(10);
+    let up = watch(&shell, "up", "--every 0.2 lab keel://demo/lab");
+    let down = watch(&shell, "down", "keel://demo/lab back");
+    eventually("the log has arrived", || shell.read("back/samples.db-wal").is_some());
+    database.add(200);
+    database.close();
+    eventually("the log has gone", || shell.script("ls back") == "samples.db\n");
+    assert_eq!([stop(up), stop(down)], [Some(0); 2]);
+    assert_eq!(rows(&shell, "back"), "210\n");
+}
+
+#[test]
+fn a_log_that_an_earlier_sync_left_goes_though_its_database_is_the_same() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut database = Database::open(&shell, "lab");
+    database.add(10);
+    shell.run("sync lab keel://demo/lab");
+    database.add(200);
+    database.close();
+    shell.run("sync --exclude *-wal lab keel://demo/lab");
+    shell.fails("verify -r keel://demo/lab --local lab", 7, "a download would differ");
+    shell.script("keel sync lab keel://demo/lab; keel verify -r keel://demo/lab --local lab");
+    assert_eq!(in_keel(&shell, "lab/samples.db-wal"), None);
+}
+
+#[test]
+fn a_database_is_not_replaced_beside_a_log_that_holds_someones_work() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let both = "keel sync lab keel://demo/lab; keel sync keel://demo/lab back";
+    Database::open(&shell, "lab").close();
+    shell.script(both);
+    let mut killed = Database::open(&shell, "back");
+    killed.add(3);
+    drop(killed);
+    shell.script(both);
+    let mut database = Database::open(&shell, "lab");
+    database.add(200);
+    database.close();
+    shell.run("sync lab keel://demo/lab");
+    shell.fails("sync keel://demo/lab back", 4, "only the destination has this database's log");
+    assert_eq!(rows(&shell, "back"), "3\n");
+    shell.script("keel sync --force keel://demo/lab back; ls back/.keel-kept-*/*wal*");
+    assert_eq!(rows(&shell, "back"), "200\n");
+}
