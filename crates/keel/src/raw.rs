@@ -33,6 +33,9 @@ pub use crate::saving::save_staged;
 use crate::{Entry, Reader};
 pub use jobs::run_jobs;
 
+/// A decimal number that rises with one writer's saves, so that a reader can order those of one block.
+pub const PLACE_LABEL: &str = "keel.place";
+
 /// One user's connections, floors and cache. Clones share all three.
 #[derive(Clone)]
 pub struct Handle {

@@ -13,6 +13,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use keel::exact::{
     Content, Exact, LEASES, MOUNT_LABEL as LABEL, News, Part, Renaming, RequestKey, Round, Upload,
 };
+use keel::raw::PLACE_LABEL;
 use keel::{Attributes, Entry, ErrorKind, Kind, Project, Timestamp, Version, VersionNumber};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
@@ -37,9 +38,6 @@ const MOST_CHANGES: usize = 4000;
 
 /// A fetch takes half a minute to give up, and the kernel repeats it. So after this long it asks whether there is any hope.
 const SLOW_READ: Duration = Duration::from_secs(3);
-
-/// Tells a watch the order of the saves of one block.
-const PLACE_LABEL: &str = "keel.place";
 
 const MARKERS_AT_ONCE: usize = 128;
 

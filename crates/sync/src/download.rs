@@ -1,8 +1,9 @@
 //! Downloads one file or link from Keel to this machine.
 
 use anyhow::{Context, Result};
-use keel_client::{Attributes, Kind, User, WHOLE};
+use keel_client::{Attributes, Draft, Kind, User, WHOLE};
 
+use crate::turns::Turn;
 use crate::{Copied, Done, Expect, LinkRule, LocalEntry, LocalPath, Stored, on_disk};
 
 /// Nothing appears at `path` until the whole file is verified and synced. If a large download is interrupted, the
@@ -17,9 +18,21 @@ pub async fn download(
     expect: impl Future<Output = Result<Expect>>,
     links: &LinkRule,
 ) -> Result<Copied> {
+    download_in_turn(user, file, path, expect, links, &Turn::at_once()).await
+}
+
+/// As [`download`]. The file is fetched at once, and gets its name in its turn.
+pub(crate) async fn download_in_turn(
+    user: &User,
+    file: &Stored,
+    path: LocalPath,
+    expect: impl Future<Output = Result<Expect>>,
+    links: &LinkRule,
+    turn: &Turn,
+) -> Result<Copied> {
     let (from, number, size) = (file.address.clone(), file.number, file.content.size);
     let done = Done::Wrote { from, number, size, path: path.to_path() };
-    let written = write(user, file, path.clone(), expect, links).await;
+    let written = write(user, file, path.clone(), expect, links, turn).await;
     let written = written.with_context(|| format!("{} to {path}", file.address))?;
     Ok(Copied { done, source: file.state(), destination: written.state(file.content) })
 }
@@ -30,12 +43,14 @@ async fn write(
     path: LocalPath,
     expect: impl Future<Output = Result<Expect>>,
     links: &LinkRule,
+    turn: &Turn,
 ) -> Result<LocalEntry> {
     let stored = file.attributes();
     let attributes = Attributes { modified: stored.modified.or(Some(file.time.into())), ..stored };
     if attributes.kind == Kind::Link {
         let (target, expect) = tokio::try_join!(file.link_target(user), expect)?;
         let rule = file.is_anothers_link(user).then(|| links.clone());
+        turn.come().await?;
         return on_disk(move || {
             rule.map(|rule| rule.check(&path, &target)).transpose()?;
             path.write_link(&target, attributes, expect)
@@ -47,18 +62,31 @@ async fn write(
     if file.content.depth == 0 {
         let fetch = async { Ok(user.fetch(&file.key, file.content, WHOLE).await?) };
         let (bytes, expect) = tokio::try_join!(fetch, expect)?;
-        return on_disk(move || write_whole(&path, &bytes, attributes, expect)).await;
+        if !turn.is_in_line() {
+            return on_disk(move || path.publish(fill_draft(&path, &bytes, attributes)?, attributes, expect))
+                .await;
+        }
+        turn.come_near().await?;
+        let at = path.clone();
+        let draft = on_disk(move || fill_draft(&at, &bytes, attributes)).await?;
+        if let Err(waits) = turn.come().await {
+            draft.discard();
+            return Err(waits.into());
+        }
+        // Every later file waits for this step, and a hop to another thread would take longer than the step does.
+        return path.publish(draft, attributes, expect);
     }
     let draft = path.open_draft(attributes)?;
     user.download_draft(&file.key, file.content, &draft).await?;
     let expect = expect.await?;
+    turn.come().await?;
     on_disk(move || path.publish(draft, attributes, expect)).await
 }
 
-fn write_whole(path: &LocalPath, bytes: &[u8], attributes: Attributes, expect: Expect) -> Result<LocalEntry> {
+fn fill_draft(path: &LocalPath, bytes: &[u8], attributes: Attributes) -> Result<Draft> {
     let draft = path.open_draft(attributes)?;
     match draft.fill(bytes) {
-        Ok(()) => path.publish(draft, attributes, expect),
+        Ok(()) => Ok(draft),
         Err(error) => {
             draft.discard();
             Err(error.into())

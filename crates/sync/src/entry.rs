@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -40,16 +41,18 @@ pub struct LocalEntry {
     pub(crate) is_in_memory: bool,
     /// Whether it is a file with several hard links.
     pub(crate) has_other_names: bool,
+    /// The bytes that it had with this stamp, if they were read then.
+    pub(crate) pinned: Option<Arc<[u8]>>,
 }
 
 /// The results of `stat` that change when a local file is written. Every write after a [`write_back`] moves
 /// `changed`, which no program can set back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
-    inode: u64,
+    pub(crate) inode: u64,
     pub size: u64,
     modified: Timestamp,
-    changed: Timestamp,
+    pub(crate) changed: Timestamp,
 }
 
 impl Stamp {
@@ -264,6 +267,7 @@ impl LocalEntry {
             is_settled: is_over_a_tick_ago(changed),
             is_in_memory: false,
             has_other_names: kind == Kind::File && stat.st_nlink > 1,
+            pinned: None,
         })
     }
 

@@ -1,54 +1,98 @@
 //! Saves and fetches a file that a program may be appending to.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Context, Result, ensure};
 use keel_client::{Attributes, Kind, Md5, Staged, User};
 use keel_proof::Key;
 use keel_proof::content::CHUNK_BYTES;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::AsyncReadExt;
 use tokio_util::io::InspectReader;
 
-use crate::{LocalEntry, on_disk};
+use crate::entry::{is_at_rest, write_back};
+use crate::{LocalEntry, LocalPath, State, on_disk};
 
 #[derive(Debug, thiserror::Error)]
 #[error("it changed while it was being read, so it was not saved; try again")]
 pub(crate) struct Changed;
 
-/// Stages the file up to the size that it had in `before`.
+/// Stages the file as it was pinned, or else up to the size that it has now.
 ///
 /// ⚠ If the file is written meanwhile, those bytes are read a second time, and must be the same. So what is staged is
 /// the start of the file as it was between the two readings, and never a mix of two states.
-pub async fn stage_start(user: &User, key: &Key, before: &LocalEntry, md5: &mut Md5) -> Result<Staged> {
-    let (entry, mut sent) = (before.clone(), blake3::Hasher::new());
-    let source = on_disk(move || open_start(&entry)).await?;
-    let source = InspectReader::new(source, |piece| _ = sent.update(piece));
-    let staged = user.stage(key, md5.watch(source)).await?;
-    let (entry, sent) = (before.clone(), sent.finalize());
-    ensure!(
-        staged.content.size == before.stamp.size && on_disk(move || begins_with(&entry, sent)).await?,
-        Changed
-    );
-    Ok(staged)
-}
-
-/// A file of one chunk is read and closed at once, so that thousands of saves do not hold files open.
-fn open_start(entry: &LocalEntry) -> Result<Box<dyn AsyncRead + Send + Unpin>> {
-    let (file, size) = (open(entry)?, entry.stamp.size);
-    if size > CHUNK_BYTES {
-        return Ok(Box::new(tokio::fs::File::from_std(file).take(size)));
+pub async fn stage_start(
+    user: &User,
+    key: &Key,
+    listed: &LocalEntry,
+    md5: &mut Md5,
+) -> Result<(Staged, State)> {
+    if let Some(bytes) = &listed.pinned {
+        // Its name may have gone since.
+        _ = write_back(listed.path.to_path()).await;
+        let staged = user.stage(key, md5.watch(&bytes[..])).await?;
+        let state = listed.state(staged.content);
+        return Ok((staged, state));
     }
-    let mut bytes = Vec::new();
-    file.take(size).read_to_end(&mut bytes)?;
-    Ok(Box::new(io::Cursor::new(bytes)))
+    let mut before = look_again(listed).await?;
+    // A large file is opened first, so that it is saved even if another takes its name. Thousands of small ones may be
+    // under way, so those are open only while they are read.
+    let mut large = None;
+    if before.stamp.size > CHUNK_BYTES {
+        let (file, entry) = on_disk(move || open_file(&before.path)).await?;
+        (large, before) = (Some(file), entry);
+    }
+    before.is_settled &= is_at_rest(before.path.to_path()).await?;
+    write_back(before.path.to_path()).await?;
+    let entry = before.clone();
+    let staged = match large {
+        Some(file) => {
+            let mut sent = blake3::Hasher::new();
+            let start = tokio::fs::File::from_std(file.try_clone()?).take(entry.stamp.size);
+            let staged =
+                user.stage(key, md5.watch(InspectReader::new(start, |it| _ = sent.update(it)))).await?;
+            let sent = sent.finalize();
+            let is_whole = staged.content.size == entry.stamp.size;
+            ensure!(is_whole && on_disk(move || begins_with(&file, &entry, sent)).await?, Changed);
+            staged
+        }
+        None => {
+            let bytes = on_disk(move || read_start(&open(&entry)?, &entry)).await?;
+            user.stage(key, md5.watch(&bytes[..])).await?
+        }
+    };
+    let state = before.state(staged.content);
+    Ok((staged, state))
 }
 
-fn begins_with(before: &LocalEntry, hash: blake3::Hash) -> Result<bool> {
-    let is_untouched = LocalEntry::at(&before.path)?.is_some_and(|now| now.stamp == before.stamp);
+pub async fn look_again(listed: &LocalEntry) -> Result<LocalEntry> {
+    let path = listed.path.clone();
+    let entry = on_disk(move || LocalEntry::at(&path)).await;
+    let entry = entry.with_context(|| format!("cannot read {}", listed.path))?;
+    entry.filter(|entry| entry.attributes.kind == listed.attributes.kind).context(Changed)
+}
+
+fn read_start(file: &File, before: &LocalEntry) -> Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(before.stamp.size as usize);
+    file.take(before.stamp.size).read_to_end(&mut bytes)?;
+    let is_whole = bytes.len() as u64 == before.stamp.size && file.metadata()?.ino() == before.stamp.inode;
+    ensure!(is_whole && begins_with(file, before, blake3::hash(&bytes))?, Changed);
+    Ok(bytes)
+}
+
+fn begins_with(mut file: &File, before: &LocalEntry, hash: blake3::Hash) -> Result<bool> {
+    let is_untouched = before.path.entry_of(file)?.stamp == before.stamp;
+    file.rewind()?;
     Ok(is_untouched && before.is_settled
-        || blake3::Hasher::new().update_reader(open(before)?.take(before.stamp.size))?.finalize() == hash)
+        || blake3::Hasher::new().update_reader(file.take(before.stamp.size))?.finalize() == hash)
+}
+
+fn open_file(path: &LocalPath) -> Result<(File, LocalEntry)> {
+    let file = path.open_to_read().with_context(|| format!("cannot read {path}"))?;
+    let entry = path.entry_of(&file)?;
+    ensure!(entry.attributes.kind == Kind::File, Changed);
+    Ok((file, entry))
 }
 
 fn open(entry: &LocalEntry) -> Result<File> {
@@ -56,6 +100,17 @@ fn open(entry: &LocalEntry) -> Result<File> {
 }
 
 impl LocalEntry {
+    /// The file at `path` with its present bytes, if it is small and they fit in `room`.
+    pub(crate) fn pinned(path: &LocalPath, room: u64) -> Option<Self> {
+        let fits =
+            |entry: &Self| entry.attributes.kind == Kind::File && entry.stamp.size <= room.min(CHUNK_BYTES);
+        Self::at(path).ok()?.filter(fits)?;
+        let (file, entry) = open_file(path).ok().filter(|(_, entry)| fits(entry))?;
+        let entry = Self { is_settled: false, ..entry };
+        let bytes = read_start(&file, &entry).ok()?;
+        Some(Self { pinned: Some(bytes.into()), ..entry })
+    }
+
     /// Copies this file into the draft of a download that replaces it with one of `size` bytes. The download keeps
     /// the chunks that match, so of a file that has grown it fetches only the end.
     pub(crate) fn begin_draft_of_longer(&self, size: u64, attributes: Attributes) -> Result<()> {

@@ -34,6 +34,7 @@ mod local;
 mod pair;
 mod scope;
 mod stored;
+mod turns;
 mod upload;
 
 pub use address::Remote;

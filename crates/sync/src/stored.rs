@@ -9,7 +9,8 @@ use keel_client::{Attributes, Error, Kind, LeftBehind, Lister, Profile, Recency,
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{
-    Era, Key, Listed, Metadata, ProjectId, PublicKey, RequestId, Settings, Time, Version, VersionNumber,
+    Era, Height, Key, Listed, Metadata, ProjectId, PublicKey, RequestId, Settings, Time, Version,
+    VersionNumber,
 };
 
 use crate::{Address, Remote, State};
@@ -44,6 +45,7 @@ pub struct Stored {
     /// See [`Version::stored_in`].
     pub stored_in: Era,
     pub time: Time,
+    pub born: Height,
     pub metadata: Metadata,
 }
 
@@ -80,9 +82,20 @@ impl Session<'_> {
 impl Stored {
     pub fn of(address: Address, project: ProjectId, version: Version) -> Option<Self> {
         let (origin, stored_in) = (origin_of(&version), version.stored_in());
-        let Version { number, request, time, content, metadata, .. } = version;
+        let Version { number, request, time, born, content, metadata, .. } = version;
         let key = Key::new(project, &address.path);
-        Some(Self { key, address, number, request, origin, content: content?, stored_in, time, metadata })
+        Some(Self {
+            key,
+            address,
+            number,
+            request,
+            origin,
+            content: content?,
+            stored_in,
+            time,
+            born,
+            metadata,
+        })
     }
 
     /// Whether the servers keep the bytes that this version names. A private project's writer can name others.

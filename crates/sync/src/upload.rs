@@ -12,7 +12,8 @@ use tokio::io::AsyncRead;
 
 use crate::done::without_proof;
 use crate::entry::{is_at_rest, write_back};
-use crate::growing::{Changed, stage_start};
+use crate::growing::{Changed, look_again, stage_start};
+use crate::turns::Turn;
 use crate::{Copied, Done, Entry, LocalEntry, Remote, State, Stored, on_disk};
 
 pub enum Source {
@@ -54,16 +55,11 @@ impl Source {
         if let Self::Local(listed) | Self::Growing(listed) = self
             && listed.attributes.kind == Kind::File
         {
-            listed.path.require_no_key(user).await?;
+            listed.require_no_key(user).await?;
         }
         let (staged, attributes) = match self {
             Self::Growing(listed) if listed.attributes.kind == Kind::File => {
-                let mut before = look_again(listed).await?;
-                before.is_settled &= is_at_rest(before.path.to_path()).await?;
-                write_back(before.path.to_path()).await?;
-                let staged = stage_start(user, key, &before, md5).await?;
-                let state = before.state(staged.content);
-                return Ok((staged, state));
+                return stage_start(user, key, listed, md5).await;
             }
             Self::Local(listed) | Self::Growing(listed) => return stage_local(user, key, listed, md5).await,
             Self::Typed { path, .. } => {
@@ -101,17 +97,18 @@ pub async fn upload(
     condition: Condition,
     labels: &Metadata,
 ) -> Result<Copied> {
-    upload_noting(user, source, to, condition, (labels, Attributes::bare(Kind::File)), |_| async { Ok(()) })
-        .await
+    let spared = Attributes::bare(Kind::File);
+    upload_noting(user, source, to, condition, (labels, spared), &Turn::at_once(), |_| async { Ok(()) }).await
 }
 
-/// As [`upload`], and calls `note` before each request is sent. What `spared` has takes the place of the source's own.
+/// As [`upload`], in its turn. It calls `note` before each request is sent. What `spared` has takes the place of the source's own.
 pub(crate) async fn upload_noting<Noted: Future<Output = Result<(), Error>>>(
     user: &User,
     source: &Source,
     to: &Remote,
     condition: Condition,
     (labels, spared): (&Metadata, Attributes),
+    turn: &Turn,
     note: impl Fn(RequestId) -> Noted,
 ) -> Result<Copied> {
     let (key, mut md5) = (to.key(), Md5::default());
@@ -139,12 +136,8 @@ pub(crate) async fn upload_noting<Noted: Future<Output = Result<(), Error>>>(
     // Any other error is of a read of the permissions.
     let (has_save_failed, key, staged, note) = (&AtomicBool::new(false), &key, &staged, &note);
     let save = |condition, labels| async move {
-        let submit = async {
-            let update = user.prepare_staged(key, staged.clone(), condition, labels).await?;
-            note(update.request_key().id).await?;
-            user.submit(&update).await
-        };
-        submit.await.inspect_err(|_| has_save_failed.store(true, Ordering::Relaxed))
+        let saved = turn.save(user, key, staged.clone(), condition, labels, note).await;
+        saved.inspect_err(|_| has_save_failed.store(true, Ordering::Relaxed))
     };
     let outcome = match user.keeping_mode(key, condition, metadata, save).await {
         outcome if has_save_failed.load(Ordering::Relaxed) => outcome?,
@@ -204,13 +197,6 @@ async fn stage_whole(user: &User, key: &Key, path: PathBuf, md5: &mut Md5) -> Re
         ensure!(again.contains(&staged.content), Changed);
     }
     Ok((staged, was_at_rest))
-}
-
-async fn look_again(listed: &LocalEntry) -> Result<LocalEntry> {
-    let path = listed.path.clone();
-    let entry = on_disk(move || LocalEntry::at(&path)).await;
-    let entry = entry.with_context(|| format!("cannot read {}", listed.path))?;
-    entry.filter(|entry| entry.attributes.kind == listed.attributes.kind).context(Changed)
 }
 
 /// The attributes of a regular file. A pipe or a device has none.

@@ -301,9 +301,7 @@ fn the_other_commands_know_links_and_folders() {
     shell.fails("ls keel://demo/u/", 3, "nothing there");
     shell.script("keel restore -r keel://demo/u; keel cp -r keel://demo/u back");
     assert_eq!(shape(&shell, "back"), shape(&shell, "t"));
-    shell.script(
-        "keel cp -r keel://demo/u/ keel://demo; keel verify -r keel://demo --local t --exclude hello.txt",
-    );
+    shell.script("keel cp -r keel://demo/u/ keel://demo; keel verify -r keel://demo --local t --allow-extra");
 
     shell.script("rm -r t/full; echo x > t/full; keel cp t/full keel://demo/");
     shell.fails("verify -r keel://demo --local t", 7, "1 local files are not saved");

@@ -4,6 +4,7 @@ mod databases;
 mod histories;
 mod last_copy;
 mod likeness;
+mod order;
 mod secrets;
 mod three_way;
 mod watching;

@@ -13,7 +13,7 @@ use keel_proof::Hash;
 
 use super::path::stat_in;
 use super::write::open_file;
-use crate::{LocalPath, on_disk};
+use crate::{LocalEntry, LocalPath, on_disk};
 
 /// The files that hold a user's and a server's key, and nothing else.
 const BARE_KEYS: [&str; 2] = ["user.key", "identity.key"];
@@ -33,21 +33,27 @@ pub(super) fn is_secret(folder: &OwnedFd, name: &OsStr, kind: Kind) -> bool {
     }
 }
 
-impl LocalPath {
+impl LocalEntry {
     /// A listing reads only the files that are named like keys. This is for any other, when it is about to be saved.
     pub(crate) async fn require_no_key(&self, user: &User) -> Result<()> {
-        let path = self.clone();
+        let Self { path, pinned, .. } = self.clone();
         let start = on_disk(move || {
+            if let Some(bytes) =
+                pinned.filter(|_| !path.name().file_name().is_some_and(is_named_like_a_bare_key))
+            {
+                return Ok(start_in(&bytes[..]));
+            }
             let (folder, name) = path.open_parent()?;
             // A listing has a bare key only if the user named its profile.
             Ok(if is_named_like_a_bare_key(&name) { String::new() } else { start_of(&folder, &name) })
         });
         let start = start.await?;
+        let path = &self.path;
         let unknown =
-            || format!("{self} may hold a secret key, and the catalog's list of users cannot be read");
+            || format!("{path} may hold a secret key, and the catalog's list of users cannot be read");
         ensure!(
             !user.is_secret(start.as_bytes()).await.with_context(unknown)?,
-            "{self} holds a secret key of Keel's; exclude it, or save it by a copy that names it"
+            "{path} holds a secret key of Keel's; exclude it, or save it by a copy that names it"
         );
         Ok(())
     }
@@ -75,7 +81,11 @@ fn is_named_like_a_bare_key(name: &OsStr) -> bool {
 
 /// It is empty if the file cannot be read, and so cannot be uploaded either.
 fn start_of(folder: &OwnedFd, name: &OsStr) -> String {
+    open_file(folder, name).map(start_in).unwrap_or_default()
+}
+
+fn start_in(file: impl Read) -> String {
     let mut start = String::new();
-    _ = open_file(folder, name).and_then(|file| file.take(100).read_to_string(&mut start));
+    _ = file.take(100).read_to_string(&mut start);
     start
 }

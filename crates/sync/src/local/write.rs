@@ -165,7 +165,7 @@ impl LocalPath {
         Target { folder, name, path: self }
     }
 
-    fn entry_of(&self, file: &File) -> Result<LocalEntry> {
+    pub(crate) fn entry_of(&self, file: &File) -> Result<LocalEntry> {
         LocalEntry::of_stat(self, &rustix::fs::fstat(file).map_err(io::Error::from)?)
     }
 }

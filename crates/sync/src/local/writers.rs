@@ -72,9 +72,9 @@ pub(super) fn find_writer(folder: &OwnedFd, name: &OsStr) -> Writer {
 }
 
 impl LocalPath {
-    /// Whether the kernel says that no program on this machine has this file open to write.
-    pub(crate) fn is_closed(&self) -> bool {
-        self.open_parent().is_ok_and(|(folder, name)| hold_writers(&folder, &name).is_some())
+    /// Whether the kernel says that a program has this file open to write.
+    pub(crate) fn is_open(&self) -> bool {
+        self.open_to_read().is_ok_and(|file| by_lease(&file, &try_lease(&file)) == Writer::Found)
     }
 }
 

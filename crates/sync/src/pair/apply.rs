@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::io;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
@@ -12,24 +13,29 @@ use keel_proof::content::Content;
 use keel_proof::{Condition, Metadata, Op, RequestId};
 
 use super::judge::Action;
-use super::plan::{AT_ONCE, Plan, Removal, Update};
+use super::plan::{AT_ONCE, Place, Plan, Removal, Update};
 use super::record::{Agreed, fetch_of};
 use super::{Pair, Report, Step};
 use crate::done::without_proof;
+use crate::download::download_in_turn;
 use crate::listing::folders_above;
 use crate::local::Fate;
 use crate::scope::Subtrees;
 use crate::stored::is_in_history;
+use crate::turns::{Line, Turn, holds_back};
 use crate::upload::upload_noting;
 use crate::{
     Conflict, Copied, Done, Entry, Expect, LinkRule, LocalChange, LocalPath, Remote, Source, Stored,
 };
-use crate::{UntrustedLink, download, on_disk, run_jobs};
+use crate::{UntrustedLink, on_disk, run_jobs};
 
 pub struct Applier<'a> {
     pub pair: &'a Pair<'a>,
     pub on_job: &'a dyn Fn(),
     pub links: LinkRule,
+    pub line: RefCell<Line>,
+    /// It is held while the notes of requests are synced.
+    pub syncing: tokio::sync::Mutex<()>,
     /// See [`Plan::is_unconditional`].
     pub is_unconditional: bool,
 }
@@ -48,17 +54,17 @@ impl Applier<'_> {
         let (folders, updates) = self.split_local_folders(updates, [&obstacles, &strays]);
         let is_free = |update: &Update| !obstructed.hold(&update.name);
         let (mut folders, mut late_folders): (Vec<_>, Vec<_>) = folders.into_iter().partition(is_free);
-        // Other authors' links come last, as their rule needs.
-        let (mut links, updates): (Vec<_>, Vec<_>) = updates.into_iter().partition(|update| {
-            self.is_download()
-                && update.source.stored().is_some_and(|file| file.is_anothers_link(self.user()))
-        });
+        let (updates, mut links) = self.split_off_others_links(updates);
         let (updates, mut late_updates): (Vec<_>, Vec<_>) = updates.into_iter().partition(is_free);
+        let (updates, following) = split_off_following(updates, late_updates.iter().chain(&links));
         let mut may_delete = self.copy(&mut folders, updates, report).await;
 
         // Delete only if every copy worked. A file that failed to arrive may be one of these files under a new
         // name.
         if let Err(error) = self.try_fetching(&late_updates).await {
+            if holds_back(&error) {
+                self.line.borrow_mut().join().stop();
+            }
             report.errors.push(error);
             may_delete = false;
         }
@@ -73,6 +79,7 @@ impl Applier<'_> {
         }
         links.retain(|link| !obstructed.hold(&link.name));
         may_delete &= self.copy(&mut Vec::new(), links, report).await;
+        may_delete &= self.copy(&mut Vec::new(), following, report).await;
         if may_delete {
             self.remove(strays, report).await;
         } else if !strays.is_empty() {
@@ -81,25 +88,41 @@ impl Applier<'_> {
         report.errors.extend(folders.iter().rev().filter_map(|folder| self.finish_folder(folder).err()));
     }
 
+    /// Other authors' links come after the user's own, as their rule needs.
+    fn split_off_others_links(&self, updates: Vec<Update>) -> (Vec<Update>, Vec<Update>) {
+        let is_link = |update: &Update| self.is_download() && update.source.attributes().kind == Kind::Link;
+        let is_anothers =
+            |update: &Update| update.source.stored().is_some_and(|it| it.is_anothers_link(self.user()));
+        let has_own = updates.iter().any(|update| is_link(update) && !is_anothers(update));
+        updates.into_iter().partition(|update| !(has_own && is_link(update) && is_anothers(update)))
+    }
+
     /// Returns whether everything arrived, or was left alone for a reason that puts no other name at risk.
-    async fn copy(&self, folders: &mut Vec<Update>, updates: Vec<Update>, report: &mut Report) -> bool {
+    async fn copy(&self, folders: &mut Vec<Update>, mut updates: Vec<Update>, report: &mut Report) -> bool {
         let errors = report.errors.len();
         self.prepare_folders(folders, report);
         let is_complete = Cell::new(report.errors.len() == errors);
         let logs_removed = RefCell::new(Vec::new());
-        let job = async |mut update: Update| {
+        let job = async |turn: Turn, mut update: Update| {
             // ⚠ What has taken a new local name may be a file that is about to be deleted, under another spelling.
             let is_new_here = self.is_download() && update.old.is_none();
             let is_harmless =
                 |error: &anyhow::Error| error.is::<UntrustedLink>() || is_conflict(error) && !is_new_here;
             let logs = std::mem::take(&mut update.logs);
-            let done = self.update(update).await;
-            let done = done.inspect_err(|error| is_complete.update(|is| is && is_harmless(error)))?;
-            let removed = join_all(logs.into_iter().map(|log| self.remove_file(log))).await;
-            logs_removed.borrow_mut().extend(removed);
-            Ok(done)
+            let done = turn.run(async {
+                let done = self.update(update, &turn).await?;
+                let removed = join_all(logs.into_iter().map(|log| self.remove_file(log))).await;
+                if removed.iter().any(|log| log.as_ref().is_err_and(holds_back)) {
+                    turn.stop();
+                }
+                logs_removed.borrow_mut().extend(removed);
+                Ok(done)
+            });
+            done.await.inspect_err(|error| is_complete.update(|is| is && is_harmless(error)))
         };
-        let jobs = updates.into_iter().map(|update| (update.source.size(), job(update)));
+        updates.sort_by_key(|update| update.place);
+        let jobs =
+            updates.into_iter().map(|update| (update.source.size(), job(self.turn_of(&update), update)));
         let given_up =
             run_jobs(jobs, |result| self.count(result, &mut report.copied, &mut report.errors)).await;
         report.copied.undone += given_up;
@@ -108,6 +131,16 @@ impl Applier<'_> {
         }
         self.report_folders(folders, report);
         is_complete.get() && given_up == 0
+    }
+
+    fn turn_of(&self, update: &Update) -> Turn {
+        let mut turn = match update.place {
+            Place::Free => Turn::at_once(),
+            Place::InLine(_) => self.line.borrow_mut().join(),
+            Place::Last => self.line.borrow_mut().aside(),
+        };
+        turn.is_one_request = update.logs.is_empty();
+        turn
     }
 
     fn count(&self, result: Result<Done>, step: &mut Step, errors: &mut Vec<anyhow::Error>) {
@@ -137,8 +170,9 @@ impl Applier<'_> {
         let changed = changed.chain(removals.into_iter().flatten().map(|removal| &removal.name));
         let touched: BTreeSet<String> =
             changed.flat_map(|name| folders_above(name).chain([name.as_str(), ""])).map(Into::into).collect();
-        let (mut folders, mut copies): (Vec<_>, Vec<_>) =
-            updates.into_iter().partition(|update| self.is_download() && update.source.is_folder());
+        let (mut folders, mut copies): (Vec<_>, Vec<_>) = updates
+            .into_iter()
+            .partition(|it| self.is_download() && it.source.is_folder() && it.place == Place::Free);
         folders.retain(|folder| touched.contains(&folder.name));
         copies.retain(|copy| copy.is_change() && !matches!(copy.source, Entry::Implied));
         (folders, copies)
@@ -171,29 +205,40 @@ impl Applier<'_> {
         Ok(())
     }
 
-    async fn update(&self, update: Update) -> Result<Done> {
+    async fn update(&self, update: Update, turn: &Turn) -> Result<Done> {
         let name = update.name.clone();
         let Copied { done, source, destination } = match self.pair.destination.remote() {
             Some(top) => {
                 let to = top.join(&name);
-                self.update_in_keel(update, &to).await.with_context(|| to.address.to_string())?
+                self.update_in_keel(update, &to, turn).await.with_context(|| to.address.to_string())?
             }
-            None => self.update_local(update).await?,
+            None if update.source.is_folder() => return self.make_folder(&update, turn).await,
+            None => self.update_local(update, turn).await?,
         };
         self.note(&name, Some(Agreed { source, destination }));
         Ok(done)
+    }
+
+    async fn make_folder(&self, folder: &Update, turn: &Turn) -> Result<Done> {
+        let failed = || format!("cannot create the folder {}", printable(&folder.name));
+        let path = self.local_path(&folder.name, Kind::Folder).with_context(failed)?;
+        turn.come().await?;
+        path.prepare_folder(folder.source.attributes()).with_context(failed)?;
+        self.finish_folder(folder)?;
+        Ok(Done::Local(LocalChange::Made, path, Kind::Folder))
     }
 
     async fn update_in_keel(
         &self,
         Update { name, source, old, action, attributes, .. }: Update,
         to: &Remote,
+        turn: &Turn,
     ) -> Result<Copied> {
         let condition = self.condition(old.as_ref());
         let note = |request| self.note_sent(&name, request);
         let spared = attributes_besides(attributes, source.attributes());
         let save = async |source| {
-            upload_noting(self.user(), &source, to, condition, (&Metadata::new(), spared), note).await
+            upload_noting(self.user(), &source, to, condition, (&Metadata::new(), spared), turn, note).await
         };
         if let (Action::SetAttributes(content), Some(Entry::Keel(old))) = (action, old) {
             return Ok(Copied {
@@ -207,7 +252,11 @@ impl Applier<'_> {
         }
     }
 
-    async fn update_local(&self, Update { name, source, old, action, .. }: Update) -> Result<Copied> {
+    async fn update_local(
+        &self,
+        Update { name, source, old, action, .. }: Update,
+        turn: &Turn,
+    ) -> Result<Copied> {
         let file = source.stored().context("there is nothing to copy")?;
         let attributes = file.attributes();
         let path = self.local_path(&name, attributes.kind).with_context(|| file.address.to_string())?;
@@ -226,15 +275,24 @@ impl Applier<'_> {
                 _ = on_disk(move || old.begin_draft_of_longer(size, attributes)).await;
             }
             let left = if let Action::Copy(left) = action { left } else { None };
-            return download(self.user(), file, path, self.expect(&name, old.as_ref(), left), &self.links)
-                .await;
+            let expect = self.expect(&name, old.as_ref(), left);
+            return download_in_turn(self.user(), file, path, expect, &self.links, turn).await;
         };
         // Even a forced sync checks the stamp here, since the record will state what bytes the file has, and we did
         // not write them.
         let expect = Expect::Unchanged(old.stamp, Fate::InKeel);
+        turn.come().await?;
         if attributes.kind == Kind::Link {
             // The link is there already, so it needs no trust.
-            return download(self.user(), file, path, async { Ok(expect) }, &LinkRule::new(true)).await;
+            return download_in_turn(
+                self.user(),
+                file,
+                path,
+                async { Ok(expect) },
+                &LinkRule::new(true),
+                turn,
+            )
+            .await;
         }
         let (done, shown) = (Done::Local(LocalChange::Updated, path.clone(), Kind::File), path.to_string());
         let mut updated = on_disk(move || path.set_attributes(attributes, expect)).await.context(shown)?;
@@ -344,11 +402,17 @@ impl Applier<'_> {
     }
 
     async fn note_sent(&self, name: &str, request: RequestId) -> Result<(), Error> {
-        let noted = self.pair.record.borrow_mut().sent.note(name, request);
-        // One sync serves all the jobs that are ready.
-        tokio::task::yield_now().await;
-        let noted = noted.and_then(|()| self.pair.record.borrow_mut().sent.sync());
-        noted.map_err(Error::io("cannot write the sync's record"))
+        self.note_durably(name, request).await.map_err(Error::io("cannot write the sync's record"))
+    }
+
+    /// One sync serves all the notes that were made during the last.
+    async fn note_durably(&self, name: &str, request: RequestId) -> io::Result<()> {
+        let record = &self.pair.record;
+        let note = record.borrow_mut().sent.note(name, request)?;
+        let _syncing = self.syncing.lock().await;
+        let Some(unsynced) = record.borrow_mut().sent.begin_sync(note) else { return Ok(()) };
+        let synced = tokio::task::spawn_blocking(move || unsynced.sync()).await?;
+        record.borrow_mut().sent.end_sync(synced)
     }
 
     fn local_path(&self, name: &str, kind: Kind) -> Result<LocalPath> {
@@ -362,6 +426,15 @@ impl Applier<'_> {
     fn user(&self) -> &User {
         self.pair.session.user
     }
+}
+
+/// Splits off the updates whose place is behind that of one which comes `late`.
+fn split_off_following<'a>(
+    updates: Vec<Update>,
+    late: impl Iterator<Item = &'a Update>,
+) -> (Vec<Update>, Vec<Update>) {
+    let first = late.map(|update| update.place).filter(|place| *place != Place::Free).min();
+    updates.into_iter().partition(|update| first.is_none_or(|first| update.place < first))
 }
 
 /// Those of the `wanted` attributes that the source does not have itself.

@@ -144,7 +144,14 @@ impl<'a> Pair<'a> {
             return Ok(());
         }
         let links = LinkRule::new(self.options.trust_links);
-        let applier = Applier { pair: self, on_job, links, is_unconditional: plan.is_unconditional };
+        let applier = Applier {
+            pair: self,
+            on_job,
+            links,
+            line: RefCell::default(),
+            syncing: Default::default(),
+            is_unconditional: plan.is_unconditional,
+        };
         let keep_flushing = async {
             loop {
                 tokio::time::sleep(FLUSH_EVERY).await;

@@ -70,6 +70,18 @@ pub struct Update {
     pub attributes: Attributes,
     /// This database's logs that only the destination has. They go as soon as it has arrived.
     pub logs: Vec<Removal>,
+    pub place: Place,
+}
+
+/// When a change takes effect. Only a watch keeps an order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    /// As soon as it can.
+    Free,
+    /// After those with a lower number.
+    InLine(usize),
+    /// After all that are in line.
+    Last,
 }
 
 pub struct Removal {
@@ -396,7 +408,7 @@ impl Plan {
             let action =
                 judge.update(&name, &mut source, old.as_mut()).await.with_context(|| printable(&name))?;
             let attributes = judge.attributes_to_send(&name, &source, &action);
-            Ok(Update { name, source, old, action, attributes, logs: Vec::new() })
+            Ok(Update { name, source, old, action, attributes, logs: Vec::new(), place: Place::Free })
         };
         let pairs = sources.into_iter().map(|(name, source)| (old.remove(&name), name, source));
         let mut updates = stream::iter(pairs).map(judged).buffered(AT_ONCE);

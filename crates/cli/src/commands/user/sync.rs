@@ -66,7 +66,7 @@ pub struct Args {
     /// Go on until stopped, and carry over each change at the source.
     #[arg(short, long, conflicts_with = "dry_run")]
     watch: bool,
-    /// Save a local file that stays open this often, and no file more often.
+    /// Save a local file that stays open this often. One that is closed is saved more often only for the sake of a later change.
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = period, requires = "watch")]
     every: Duration,
     /// Compare all the files this often, to find what was written through NFS or mmap [default: from 1 minute to 1

@@ -500,7 +500,8 @@ fn a_file_keeps_its_old_name_while_it_waits_however_it_is_moved_on() {
     let shell = Shell::new(&cluster);
     shell.write("a/first", "1");
     let _up = watch(&shell, "up", "--every 1h --delete a keel://demo/d");
-    // A new link is never closed, so it waits for its turn.
+    // A new link to an open file waits for its turn.
+    let _open = File::options().append(true).open(shell.path("a/first")).unwrap();
     for (turn, change) in
         ["ln a/first a/second; rm a/first; sleep 2", "ln a/second a/third; rm a/second; sleep 10"]
             .iter()

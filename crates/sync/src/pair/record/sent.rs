@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use keel_proof::{Hash, RequestId, Time, encode};
@@ -20,13 +21,35 @@ const MARK: &[u8] = b"keel sync requests 2\n";
 pub struct Sent {
     path: PathBuf,
     /// It stays open, since a network file system sends a file's writes when the file is closed.
-    file: Option<File>,
+    file: Option<Arc<File>>,
     requests: BTreeMap<String, Vec<(RequestId, Time)>>,
     /// Whether the file may hold anything else, such as a torn end.
     is_outdated: bool,
-    /// Whether the file has notes that a power cut would lose, and whether it would lose the file's name.
-    is_unsynced: bool,
+    /// How many notes have been made, and how many of those outlast a power cut.
+    noted: u64,
+    synced: u64,
+    /// Whether a power cut would lose the file's name.
     is_new: bool,
+}
+
+/// What must be synced for the notes so far to outlast a power cut.
+pub struct Unsynced {
+    file: Option<Arc<File>>,
+    folder: Option<PathBuf>,
+    noted: u64,
+}
+
+impl Unsynced {
+    /// Returns how many notes are then durable.
+    pub fn sync(self) -> io::Result<u64> {
+        if let Some(file) = self.file {
+            file.sync_data()?;
+        }
+        if let Some(folder) = self.folder {
+            crate::sync_folder(&folder)?;
+        }
+        Ok(self.noted)
+    }
 }
 
 /// What is noted for a download of the version that this request made.
@@ -43,7 +66,8 @@ impl Sent {
             file: None,
             requests: BTreeMap::new(),
             is_outdated: !bytes.is_empty(),
-            is_unsynced: false,
+            noted: 0,
+            synced: 0,
             is_new: true,
         };
         let marked = bytes.strip_prefix(MARK);
@@ -65,28 +89,32 @@ impl Sent {
         Some(self.requests.get(name)?.first()?.1)
     }
 
-    /// Call [`Self::settle`] first, which mends a torn end.
-    pub fn note(&mut self, name: &str, request: RequestId) -> io::Result<()> {
+    /// Returns the note's number. Call [`Self::settle`] first, which mends a torn end.
+    pub fn note(&mut self, name: &str, request: RequestId) -> io::Result<u64> {
         let request = (request, keel_net::now());
         let mark = if self.requests.is_empty() { MARK } else { &[] };
         self.insert(name.into(), request);
-        self.is_unsynced = true;
+        self.noted += 1;
         let file = match &mut self.file {
             Some(file) => file,
-            closed => closed.insert(File::options().create(true).append(true).open(&self.path)?),
+            closed => closed.insert(File::options().create(true).append(true).open(&self.path)?.into()),
         };
-        file.write_all(&[mark, &encode(&(name, request))].concat()).inspect_err(|_| self.is_outdated = true)
+        file.write_all(&[mark, &encode(&(name, request))].concat())
+            .inspect_err(|_| self.is_outdated = true)?;
+        Ok(self.noted)
     }
 
-    pub fn sync(&mut self) -> io::Result<()> {
-        if let Some(file) = self.file.as_ref().filter(|_| self.is_unsynced) {
-            file.sync_data()?;
+    /// `None` if this note is durable. Otherwise pass what came of the sync to [`Self::end_sync`].
+    pub fn begin_sync(&mut self, note: u64) -> Option<Unsynced> {
+        if note <= self.synced {
+            return None;
         }
-        if self.is_unsynced && self.is_new {
-            crate::sync_folder(&self.path.with_file_name(""))?;
-            self.is_new = false;
-        }
-        self.is_unsynced = false;
+        let folder = if std::mem::take(&mut self.is_new) { Some(self.path.with_file_name("")) } else { None };
+        Some(Unsynced { file: self.file.clone(), folder, noted: self.noted })
+    }
+
+    pub fn end_sync(&mut self, synced: io::Result<u64>) -> io::Result<()> {
+        self.synced = synced.inspect_err(|_| self.is_new = true)?;
         Ok(())
     }
 

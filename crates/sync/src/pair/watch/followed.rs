@@ -4,32 +4,84 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use keel_client::{Changed, Error, Feed};
-use keel_proof::Version;
+use keel_proof::{Time, Version};
 
 use crate::pair::plan::if_found;
 use crate::scope::Scope;
 use crate::{Entry, Excludes, Listing, Remote, Session, Stored};
 
+/// ⚠ A source's listing never has a version without all that were saved before it. One page of the feed shows one moment.
+/// A round of several pages or rings does not, so its versions wait until a later, fresh round has found what it missed.
 pub struct Followed {
     top: Remote,
-    pub feed: Feed,
+    feed: Feed,
+    is_source: bool,
     files: BTreeMap<String, Stored>,
+    /// The versions that the feed has given, and `files` lacks.
+    waiting: Vec<(String, Version)>,
+    /// The time of the latest version that has been seen.
+    latest: Time,
+    round: FeedRound,
     /// The names that have changed since the caller last emptied this.
     pub changed: BTreeSet<String>,
 }
 
+struct FeedRound {
+    pages: usize,
+    /// It finds all that was saved before any version of up to this time.
+    finds_all_until: Option<Time>,
+    has_ended: bool,
+}
+
 impl Followed {
-    pub async fn begin(session: Session<'_>, folder: &Remote) -> Result<Self> {
+    pub async fn begin(session: Session<'_>, folder: &Remote, is_source: bool) -> Result<Self> {
         let top = folder.join("");
-        // The feed begins first, so each save is in the listing or in the feed.
+        // The feed begins first, so each save is in the listing or in the feed. Its first round is fresh.
         let feed = Feed::from_now(session.user, top.key()).await.with_context(|| top.address.to_string())?;
         let files = if_found(session.files_in(folder).await)?.unwrap_or_default();
+        let latest = files.iter().map(|file| file.time).max().unwrap_or(Time(0));
         let files = files.into_iter().map(|file| (file.address.name_in(&top.address).into(), file)).collect();
-        Ok(Self { top, feed, files, changed: BTreeSet::new() })
+        let round = FeedRound { pages: 0, finds_all_until: Some(latest), has_ended: false };
+        Ok(Self { top, feed, is_source, files, waiting: Vec::new(), latest, round, changed: BTreeSet::new() })
     }
 
-    /// Reads the feed to the end of its round. If that fails or is dropped, the next call goes on.
-    pub async fn read_round(&mut self) -> Result<()> {
+    /// Pauses, and then takes in what has changed. If that fails or is dropped, the next call goes on.
+    pub async fn look(&mut self) -> Result<()> {
+        if self.waiting.is_empty() {
+            self.feed.pause().await;
+            self.begin_round(false);
+            self.read_round().await?;
+        }
+        if !self.waiting.is_empty() {
+            self.begin_round(true);
+            self.read_round().await?;
+        }
+        Ok(())
+    }
+
+    /// Takes in all that was saved before now. A source needs a [`Self::look`] after it.
+    pub async fn catch_up(&mut self) -> Result<()> {
+        self.read_round().await?;
+        self.begin_round(true);
+        self.read_round().await
+    }
+
+    /// Takes in what the nearest server has.
+    pub async fn follow(&mut self) -> Result<()> {
+        self.begin_round(false);
+        self.read_round().await
+    }
+
+    fn begin_round(&mut self, is_fresh: bool) {
+        self.feed.begin_round(is_fresh);
+        if self.round.has_ended {
+            let finds_all_until = if is_fresh { Some(self.latest) } else { None };
+            self.round = FeedRound { pages: 0, finds_all_until, has_ended: false };
+        }
+    }
+
+    /// Reads the feed to the end of its round.
+    async fn read_round(&mut self) -> Result<()> {
         while let Some(Changed { versions, reset }) =
             self.feed.next().await.with_context(|| self.top.address.to_string())?
         {
@@ -38,17 +90,27 @@ impl Followed {
                     |path: &String| *path >= from && until.as_ref().is_none_or(|until| path < until);
                 let void = self.files.extract_if(.., |_, file| is_void(&file.address.path));
                 self.changed.extend(void.map(|(name, _)| name));
+                self.waiting.retain(|(path, _)| !is_void(path));
+                // What is given again must not look deleted meanwhile.
+                self.round.finds_all_until = Some(Time(u64::MAX));
             }
-            versions.into_iter().for_each(|(path, version)| self.take(path, version));
+            self.round.pages += 1;
+            self.latest = versions.iter().map(|(_, version)| version.time).fold(self.latest, Time::max);
+            self.waiting.extend(versions);
+        }
+        self.round.has_ended = true;
+        let takes_all = !self.is_source || self.round.pages == 1;
+        let mut held = BTreeSet::new();
+        for (path, version) in std::mem::take(&mut self.waiting) {
+            // A file's versions keep their order, even if its ring's time has fallen back.
+            if (takes_all || Some(version.time) <= self.round.finds_all_until) && !held.contains(&path) {
+                self.take(path, version);
+            } else {
+                held.insert(path.clone());
+                self.waiting.push((path, version));
+            }
         }
         Ok(())
-    }
-
-    /// Takes in all that was saved before now.
-    pub async fn catch_up(&mut self) -> Result<()> {
-        self.read_round().await?;
-        self.feed.begin_round(true);
-        self.read_round().await
     }
 
     fn take(&mut self, path: String, version: Version) {

@@ -65,7 +65,7 @@ impl Held {
         let may_arrive = |name: &String, event| match event {
             Event::Removed => false,
             Event::Failed(_) => self.unsent.contains(name),
-            Event::Written | Event::Finished | Event::Touched => true,
+            Event::Written | Event::Closed | Event::MovedIn | Event::MovedAway | Event::Touched => true,
         };
         let waiting = || schedule.waiting().filter(|(name, _, event)| may_arrive(name, *event));
         let (oldest, now) = (waiting().map(|(_, since, _)| since).min(), Instant::now());

@@ -1,31 +1,34 @@
 //! A sync that goes on. Each *round* is an ordinary sync of the names that have changed at the source, by the same
 //! rules. A *scan* is a round of all names, which finds what no notice told of.
+//!
+//! ⚠ No change takes effect before a file that was closed before it began. So a round has every closed file (`schedule`), as
+//! it was when the round began (`pins`), and its changes take turns in the `order` of the closes. Deletes come last.
 
+mod changes;
 mod followed;
 mod held;
 mod notices;
+mod order;
+mod pins;
 mod schedule;
 mod view;
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use keel_client::Kind;
 
 use super::logs::companions;
 use super::{FLUSH_EVERY, Pair, Plan, Report};
 use crate::growing::Changed;
 use crate::scope::Scope;
-use crate::{Entry, Excludes, Exclusions, Listing, LocalEntry, OutwardLink};
+use crate::turns::{Waits, holds_back};
+use crate::{Exclusions, OutwardLink};
+use changes::{Changes, local_file};
 use held::{Held, Planned};
-use notices::Origin;
-use schedule::{Event, Names, Schedule, next_try};
+use pins::Pins;
+use schedule::{Event, Names, Schedule};
 use view::{View, list_both};
-
-/// How often the kernel's notices are read.
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// By default, scans are this many times as far apart as one takes, within the two bounds.
 const SCANS_APART: u32 = 300;
@@ -40,18 +43,6 @@ pub struct Watch<'a> {
     /// The keys and profiles that are left out. Every round lists them, since one may be a deleted file's new name.
     secrets: BTreeSet<String>,
     scan_every: Option<Duration>,
-}
-
-/// The source, and what is known to have changed there.
-struct Changes {
-    source: View,
-    /// The local folder.
-    top: PathBuf,
-    excludes: Excludes,
-    schedule: Schedule,
-    next_scan: Instant,
-    /// Since when changes may be waiting that only a scan can find.
-    blind_since: Option<Instant>,
 }
 
 /// What a round did and found.
@@ -78,11 +69,12 @@ impl<'a> Watch<'a> {
         let now = Instant::now();
         let changes = Changes {
             source,
-            top: pair.top.as_ref().map(|top| top.to_path()).unwrap_or_default(),
+            top: pair.top.clone(),
             excludes: pair.options.excludes.clone(),
             schedule: Schedule::new(every),
             next_scan: now,
             blind_since: Some(now),
+            needs_scan: true,
         };
         Ok(Self { pair, changes, destination, held: Held::default(), secrets: BTreeSet::new(), scan_every })
     }
@@ -122,9 +114,15 @@ impl<'a> Watch<'a> {
     /// Syncs what is due. Call it once [`Self::wait`] has succeeded. What fails is tried again in a later round, but a
     /// conflict only when the source changes again, or in a scan.
     pub async fn round(&mut self) -> Round {
-        let (began, changes) = (Instant::now(), &mut self.changes);
-        let (names, mut scope) = (changes.schedule.take_due(began), Scope::default());
-        if changes.next_scan <= began || changes.schedule.is_hurried {
+        let began = Instant::now();
+        let caught_up = self.catch_up().await;
+        let changes = &mut self.changes;
+        let (names, pins) = changes.take_round();
+        let mut scope = Scope::default();
+        if std::mem::take(&mut changes.needs_scan)
+            || changes.next_scan <= began
+            || changes.schedule.is_hurried
+        {
             scope = Scope::whole();
         } else {
             for name in names.keys() {
@@ -137,7 +135,7 @@ impl<'a> Watch<'a> {
         }
         let oldest = names.values().copied().chain(changes.blind_since).min().unwrap_or(began);
         let mut round = Round::default();
-        let is_planned = match self.plan(&names, &mut scope).await {
+        let is_planned = match self.plan(&names, caught_up.and(pins), &mut scope).await {
             Ok(plan) => {
                 let is_planned = plan.errors.iter().all(needs_the_user);
                 self.note_scan(&scope, began);
@@ -152,28 +150,51 @@ impl<'a> Watch<'a> {
                 !round.has_failed
             }
         };
-        if !is_planned {
+        let is_held_up = round.has_failed || round.report.errors.iter().any(holds_back);
+        if is_held_up {
+            self.changes.schedule.put_back(Instant::now());
+            self.changes.needs_scan |= scope.is_whole();
+        }
+        if is_held_up || !is_planned {
             self.changes.try_again(names, scope.is_whole().then_some(oldest));
         }
+        round.report.errors.retain(|error| !error.is::<Waits>());
         self.changes.schedule.end_round();
         Round { is_scan: scope.is_whole() && is_planned, lag: oldest.elapsed(), ..round }
     }
 
-    async fn plan(&mut self, due: &Names, scope: &mut Scope) -> Result<Plan> {
+    async fn catch_up(&mut self) -> Result<()> {
         if let View::Keel(followed) = &mut self.destination {
             followed.catch_up().await?;
             followed.changed.clear();
         }
+        Ok(())
+    }
+
+    async fn plan(&mut self, due: &Names, pins: Result<Pins>, scope: &mut Scope) -> Result<Plan> {
+        let pins = pins?;
         self.secrets.iter().for_each(|name| scope.add(name));
-        let (source, destination) =
+        let (mut source, destination) =
             list_both(&self.pair, [&mut self.changes.source, &mut self.destination], scope)?;
         self.secrets.clone_from(&source.excluded.secrets);
-        let unready = self.changes.unready(&source, due);
+        pins.put_into(&mut source);
+        let mut unready = Vec::new();
         // A name that the listing lacks may have been moved just before. A last scan has listed the new name too.
         if !self.changes.schedule.is_hurried {
             self.changes.read_notices()?;
+            unready = self.changes.unready(&source, due);
         }
-        self.pair.plan_of(source, destination, scope, &unready).await
+        let mut plan = self.pair.plan_of(source, destination, scope, &unready).await?;
+        // The name that could not be judged may come before any other.
+        if plan.errors.iter().any(holds_back) {
+            plan.hold_deletes();
+            plan.updates.retain(|update| !update.is_change());
+        }
+        match self.changes.source {
+            View::Local(_) => order::by_closes(&mut plan.updates, &self.changes.schedule),
+            View::Keel(_) => order::by_commits(&mut plan.updates, self.pair.top.is_some()),
+        }
+        Ok(plan)
     }
 
     async fn apply(&mut self, mut plan: Plan, due: &Names, oldest: Instant, round: &mut Round) {
@@ -199,7 +220,8 @@ impl<'a> Watch<'a> {
         };
         let errors = &round.report.errors[..round.report.errors.len() - errors_of_plan];
         held.note(before, pair.record.get_mut(), &changes.schedule, errors);
-        if !errors.is_empty() {
+        // After one that holds back others, the whole round is tried again.
+        if !errors.is_empty() && !errors.iter().any(holds_back) {
             changes.try_again(planned, None);
         }
         round.report.errors.extend(pair.record.get_mut().flush().err());
@@ -223,93 +245,14 @@ impl<'a> Watch<'a> {
     }
 }
 
-impl Changes {
-    /// Pauses, and then notes what has changed.
-    async fn look(&mut self) -> Result<()> {
-        match &mut self.source {
-            View::Keel(followed) => {
-                followed.feed.pause().await;
-                followed.read_round().await?;
-                for name in std::mem::take(&mut followed.changed) {
-                    self.schedule.note(name, Event::Finished, Instant::now());
-                }
-            }
-            View::Local(_) => tokio::time::sleep(LOOK_EVERY).await,
-        }
-        self.read_notices()
-    }
-
-    fn read_notices(&mut self) -> Result<()> {
-        let (View::Local(Some(notices)), now) = (&mut self.source, Instant::now()) else { return Ok(()) };
-        // A notice's name may be a file's or a folder's.
-        let note = |name: String, event, origin: Option<Origin>| {
-            if !(self.excludes.cover(&name) && self.excludes.cover(&format!("{name}/"))) {
-                let since = match origin {
-                    Some(Origin::Moved(old)) if !self.excludes.cover(old) => self.schedule.oldest_at(old),
-                    // It may have had any other name since it was born.
-                    Some(_) => self.schedule.oldest_of_all().and_then(|oldest| {
-                        let born = self.top.join(&name).symlink_metadata().ok()?.created().ok()?;
-                        Some(now - born.elapsed().ok()?.min(now - oldest))
-                    }),
-                    None => None,
-                };
-                self.schedule.note(name, event, since.unwrap_or(now));
-            }
-        };
-        if !notices.read(note)? {
-            self.next_scan = *self.blind_since.get_or_insert(now);
-        }
-        Ok(())
-    }
-
-    /// Runs beside a round, so that the kernel's queue does not fill. The next wait meets any error again.
-    async fn keep_looking(&mut self) -> Report {
-        loop {
-            _ = self.look().await;
-        }
-    }
-
-    /// The listed files whose turn has not come. One that may be open, and that no notice told of, now gets a turn.
-    fn unready(&mut self, source: &Listing, due: &Names) -> Vec<String> {
-        let mut unready = Vec::new();
-        for (name, file) in source.entries.iter().filter_map(|(name, entry)| Some((name, local_file(entry)?)))
-        {
-            let is_known = self.schedule.is_hurried || due.contains_key(name) || self.schedule.has(name);
-            if !is_known && !file.is_settled && !file.path.is_closed() {
-                let since = self.schedule.oldest_at(name).unwrap_or_else(Instant::now);
-                self.schedule.note(name.clone(), Event::Written, since);
-            }
-            unready.extend(self.schedule.has(name).then(|| name.clone()));
-        }
-        unready
-    }
-
-    /// `scan` is given if a scan has failed, and says since when it is wanted.
-    fn try_again(&mut self, names: Names, scan: Option<Instant>) {
-        let now = Instant::now();
-        names.into_iter().for_each(|(name, since)| self.schedule.note(name, Event::Failed(now), since));
-        if let Some(since) = scan {
-            (self.next_scan, self.blind_since) = (next_try(since, now), Some(since));
-        }
-    }
-}
-
 /// Runs beside a round. Otherwise the next round would wait while all of this one's saves are read from the feed.
 async fn keep_following(destination: &mut View) -> Report {
     let View::Keel(followed) = destination else { return std::future::pending().await };
     loop {
         tokio::time::sleep(FLUSH_EVERY).await;
-        followed.feed.begin_round(false);
         // The next plan meets any error again.
-        _ = followed.read_round().await;
+        _ = followed.follow().await;
         followed.changed.clear();
-    }
-}
-
-fn local_file(entry: &Entry) -> Option<&LocalEntry> {
-    match entry {
-        Entry::Local(file) if file.attributes.kind == Kind::File => Some(file),
-        _ => None,
     }
 }
 

@@ -7,11 +7,12 @@ use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result};
+use keel_client::Kind;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 
 use super::schedule::Event;
-use crate::LocalPath;
+use crate::{Excludes, LocalPath};
 
 const BUFFER_BYTES: usize = 16 * 1024;
 
@@ -29,13 +30,24 @@ pub struct Notices {
     last_moved: Option<(u32, String)>,
     /// Whether the kernel has refused to watch one more folder.
     pub is_at_limit: bool,
+    /// The folders that have been made or moved in since the caller last emptied this.
+    pub new_folders: BTreeSet<String>,
+    /// Likewise, the files that have been made and not written.
+    pub unwritten: BTreeSet<String>,
 }
 
 impl Notices {
     pub fn new() -> Result<Self> {
         let queue = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)
             .context("cannot watch a folder; see `sysctl fs.inotify.max_user_instances`")?;
-        Ok(Self { queue, folders: HashMap::new(), last_moved: None, is_at_limit: false })
+        Ok(Self {
+            queue,
+            folders: HashMap::new(),
+            last_moved: None,
+            is_at_limit: false,
+            new_folders: BTreeSet::new(),
+            unwritten: BTreeSet::new(),
+        })
     }
 
     /// ⚠ Call this before the folder is listed, so that each change is in the listing or gets a notice.
@@ -47,6 +59,26 @@ impl Notices {
             Ok(watch) => _ = self.folders.entry(watch).or_default().insert(name.into()),
             // The listing meets any other error too, and reports it.
             Err(error) => self.is_at_limit |= error == Errno::NOSPC,
+        }
+    }
+
+    /// Watches a folder and all below it, without waiting for a round to list them.
+    pub fn watch_tree(&mut self, name: String, top: &LocalPath, excludes: &Excludes) {
+        let mut folders = vec![name];
+        while let Some(name) = folders.pop() {
+            let Ok(path) = top.below(&name, Kind::Folder) else { continue };
+            let at = path.to_path();
+            if !name.is_empty()
+                && (excludes.cover(&name) || at.is_symlink() || LocalPath::holds_a_secret(&at))
+            {
+                continue;
+            }
+            self.watch(&name, &path);
+            for item in at.read_dir().into_iter().flatten().flatten() {
+                if item.file_type().is_ok_and(|kind| kind.is_dir()) {
+                    folders.extend(item.file_name().to_str().map(|part| format!("{name}{part}/")));
+                }
+            }
         }
     }
 
@@ -79,6 +111,13 @@ impl Notices {
                 let is_new = flags.intersects(ReadFlags::CREATE | ReadFlags::MOVED_TO);
                 let origin = old.map_or(Origin::Unknown, |(_, name)| Origin::Moved(name));
                 note(name.clone(), event(flags), is_new.then_some(origin));
+                if is_new && flags.contains(ReadFlags::ISDIR) {
+                    self.new_folders.insert(format!("{name}/"));
+                } else if flags.contains(ReadFlags::CREATE) {
+                    self.unwritten.insert(name.clone());
+                } else if !flags.contains(ReadFlags::ATTRIB) {
+                    self.unwritten.remove(&name);
+                }
                 if flags.contains(ReadFlags::MOVED_FROM) {
                     self.last_moved = Some((notice.cookie(), name));
                 }
@@ -108,7 +147,11 @@ fn event(flags: ReadFlags) -> Event {
         Event::Touched
     } else if flags.intersects(ReadFlags::CREATE | ReadFlags::MODIFY) && !flags.contains(ReadFlags::ISDIR) {
         Event::Written
+    } else if flags.contains(ReadFlags::MOVED_FROM) {
+        Event::MovedAway
+    } else if flags.contains(ReadFlags::MOVED_TO) {
+        Event::MovedIn
     } else {
-        Event::Finished
+        Event::Closed
     }
 }

@@ -21,8 +21,10 @@ const READ_BYTES_A_SECOND: u64 = 100_000_000;
 pub enum Event {
     /// A program wrote to it, and has not closed it.
     Written,
-    /// It was closed, made or moved.
-    Finished,
+    /// It was closed, saved in Keel, or made as a folder or a link.
+    Closed,
+    MovedIn,
+    MovedAway,
     /// Its permissions or times were set, which says nothing of a writer.
     Touched,
     Removed,
@@ -30,14 +32,38 @@ pub enum Event {
     Failed(Instant),
 }
 
+/// Whether later changes wait for a name. Each number is that of a notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closing {
+    /// It has gone, or no notice has told of its bytes.
+    Unknown,
+    /// It has been written, and not closed, since it was last synced.
+    Open,
+    /// It has been closed, and may have been written again. The number is that of its last write or close.
+    Closed(u64),
+    MovedIn(u64),
+}
+
+#[derive(Clone, Copy)]
+struct Change {
+    /// The time of its oldest change.
+    since: Instant,
+    event: Event,
+    closing: Closing,
+    /// The numbers of its last notice, and of the last that was no [`Event::Touched`].
+    last_notice: u64,
+    event_notice: u64,
+}
+
 /// Names as [`Scope::add`](crate::scope::Scope::add) takes them, each with the time of its oldest change.
 pub type Names = BTreeMap<String, Instant>;
 
 pub struct Schedule {
     every: Duration,
-    waiting: BTreeMap<String, (Instant, Event)>,
+    waiting: BTreeMap<String, Change>,
     /// The names that the present round has taken, which may yet fail.
-    taken: BTreeMap<String, (Instant, Event)>,
+    taken: BTreeMap<String, Change>,
+    notices: u64,
     /// The files that have just been saved, and until when each is not saved again.
     resting: HashMap<String, Instant>,
     last_removal: Option<Instant>,
@@ -52,6 +78,7 @@ impl Schedule {
             every,
             waiting: BTreeMap::new(),
             taken: BTreeMap::new(),
+            notices: 0,
             resting: HashMap::new(),
             last_removal: None,
             oldest_noted: None,
@@ -60,15 +87,66 @@ impl Schedule {
     }
 
     pub fn note(&mut self, name: String, event: Event, at: Instant) {
-        let (since, last) = self.waiting.entry(name).or_insert((at, event));
-        *since = at.min(*since);
+        self.notices += 1;
+        let first = Change { since: at, event, closing: Closing::Unknown, last_notice: 0, event_notice: 0 };
+        let change = self.waiting.entry(name).or_insert(first);
+        change.since = at.min(change.since);
+        change.note(event, self.notices);
         self.oldest_noted = Some(self.oldest_noted.map_or(at, |oldest| oldest.min(at)));
-        if event != Event::Touched {
-            *last = event;
-        }
         if event == Event::Removed {
             self.last_removal = Some(at);
         }
+    }
+
+    /// Notes that a name which seemed open was whole when it was made, as a link is.
+    pub fn note_whole(&mut self, name: &str) {
+        if let Some(change) = self.waiting.get_mut(name) {
+            change.event = Event::Closed;
+            change.closing = Closing::Closed(change.event_notice);
+        }
+    }
+
+    /// Whether nothing has happened to this name since it was written or made, but to its attributes.
+    pub fn is_written(&self, name: &str) -> bool {
+        self.waiting.get(name).is_some_and(|change| change.event == Event::Written)
+    }
+
+    /// Notes that the present round has failed for all that it has taken. Later changes still wait for those.
+    pub fn put_back(&mut self, now: Instant) {
+        for (name, taken) in self.taken.clone() {
+            self.note(name.clone(), Event::Failed(now), taken.since);
+            let change = self.waiting.get_mut(&name).expect("it has just been noted");
+            if !change.is_closed() && taken.closing != Closing::Unknown {
+                change.closing = taken.closing;
+            }
+        }
+    }
+
+    /// Has a name that the present round has taken wait for the next too.
+    pub fn repeat(&mut self, name: &str) {
+        self.waiting.extend(self.taken.get_key_value(name).map(|(name, change)| (name.clone(), *change)));
+    }
+
+    /// The waiting names that later changes wait for, each with the number of its last notice.
+    pub fn closed(&self) -> impl Iterator<Item = (&String, u64)> {
+        let closed = self.waiting.iter().filter(|(_, change)| change.is_closed());
+        closed.map(|(name, change)| (name, change.last_notice))
+    }
+
+    /// What is known of a name that the present round has taken.
+    pub fn closing(&self, name: &str) -> Closing {
+        self.taken.get(name).map_or(Closing::Unknown, |change| change.closing)
+    }
+
+    /// Whether a listed name belongs to a later round: it has changed, or came with a folder that has.
+    pub fn is_for_later(&self, name: &str) -> bool {
+        let is_new = |folder: &str| {
+            self.waiting.get(folder.trim_end_matches('/')).is_some_and(|change| change.is_closed())
+        };
+        let has_changed = self.waiting.get(name).is_some_and(|change| change.event != Event::Touched);
+        !self.taken.contains_key(name.trim_end_matches('/'))
+            && (has_changed && !name.is_empty() && !name.ends_with('/')
+                || folders_above(name).chain([name]).any(is_new))
     }
 
     /// Notes that a local file of this size is being saved.
@@ -87,15 +165,18 @@ impl Schedule {
 
     /// Each name that waits, with the time of its oldest change, and its last event.
     pub fn waiting(&self) -> impl Iterator<Item = (&String, Instant, Event)> {
-        self.waiting.iter().map(|(name, &(since, event))| (name, since, event))
+        self.waiting.iter().map(|(name, change)| (name, change.since, change.event))
     }
 
     pub fn has_due(&self, now: Instant) -> bool {
         self.due(now).next().is_some()
     }
 
+    /// Takes what is due, and with it every file that has been closed, even one that rests or has failed.
     pub fn take_due(&mut self, now: Instant) -> Names {
-        let due = Names::from_iter(self.due(now).map(|(name, since)| (name.clone(), since)));
+        let closed = self.waiting.iter().filter(|(_, change)| change.is_closed());
+        let due = self.due(now).chain(closed.map(|(name, change)| (name, change.since)));
+        let due = Names::from_iter(due.map(|(name, since)| (name.clone(), since)));
         self.taken = self.waiting.extract_if(.., |name, _| due.contains_key(name)).collect();
         self.resting.retain(|_, until| *until > now);
         due
@@ -108,12 +189,12 @@ impl Schedule {
 
     /// The time of the oldest change that is not synced yet to this name, to a folder above it, or to anything in it.
     pub fn oldest_at(&self, name: &str) -> Option<Instant> {
-        let oldest = |names: &BTreeMap<String, (Instant, Event)>| {
+        let oldest = |names: &BTreeMap<String, Change>| {
             let above =
                 folders_above(name).chain([name]).filter_map(|it| names.get(it.trim_end_matches('/')));
             // "0" is the character after the slash.
             let below = names.range(format!("{name}/")..format!("{name}0")).map(|(_, change)| change);
-            above.chain(below).map(|(since, _)| *since).min()
+            above.chain(below).map(|change| change.since).min()
         };
         [&self.waiting, &self.taken].into_iter().filter_map(oldest).min()
     }
@@ -128,14 +209,14 @@ impl Schedule {
     }
 
     pub fn oldest(&self) -> Option<Instant> {
-        self.waiting.values().map(|(since, _)| *since).min()
+        self.waiting.values().map(|change| change.since).min()
     }
 
     fn due(&self, now: Instant) -> impl Iterator<Item = (&String, Instant)> {
-        self.waiting.iter().filter_map(move |(name, &(since, event))| {
+        self.waiting.iter().filter_map(move |(name, &Change { since, event, .. })| {
             let ready = match event {
                 Event::Written => since + self.every,
-                Event::Finished | Event::Touched => since,
+                Event::Closed | Event::MovedIn | Event::MovedAway | Event::Touched => since,
                 Event::Removed => (self.last_removal? + REMOVALS_END).min(since + REMOVALS_WAIT_AT_MOST),
                 Event::Failed(at) => next_try(since, at),
             };
@@ -143,6 +224,32 @@ impl Schedule {
                 event == Event::Removed || self.resting.get(name).is_none_or(|until| *until <= now);
             (self.is_hurried || ready <= now && is_rested).then_some((name, since))
         })
+    }
+}
+
+impl Change {
+    fn note(&mut self, event: Event, notice: u64) {
+        // A program may open a file to write, and close it unchanged.
+        let is_unchanged =
+            self.is_closed() && self.event == Event::Closed && self.last_notice == self.event_notice;
+        self.closing = match event {
+            Event::Closed if is_unchanged => self.closing,
+            Event::Closed => Closing::Closed(notice),
+            Event::MovedIn => Closing::MovedIn(notice),
+            Event::Written if self.is_closed() => Closing::Closed(notice),
+            Event::Written => Closing::Open,
+            Event::MovedAway | Event::Removed => Closing::Unknown,
+            Event::Touched | Event::Failed(_) => self.closing,
+        };
+        self.last_notice = notice;
+        if event != Event::Touched {
+            self.event = event;
+            self.event_notice = notice;
+        }
+    }
+
+    fn is_closed(&self) -> bool {
+        matches!(self.closing, Closing::Closed(_) | Closing::MovedIn(_))
     }
 }
 
@@ -164,6 +271,9 @@ mod tests {
             for (_, name, event) in events.iter().filter(|event| event.0 == second) {
                 schedule.note(name.to_string(), *event, now);
             }
+            if !schedule.has_due(now) {
+                continue;
+            }
             for name in schedule.take_due(now).into_keys() {
                 schedule.rest(name.clone(), 0, now);
                 taken.push((second, name));
@@ -179,7 +289,7 @@ mod tests {
     #[test]
     fn an_open_file_waits_for_its_close_but_not_for_long() {
         assert_eq!(
-            seconds(&[(0, "a", Event::Written), (1, "a", Event::Touched), (3, "a", Event::Finished)]),
+            seconds(&[(0, "a", Event::Written), (1, "a", Event::Touched), (3, "a", Event::Closed)]),
             [3]
         );
         assert_eq!(seconds(&Vec::from_iter((0..12).map(|second| (second, "a", Event::Written)))), [5, 11]);
@@ -187,7 +297,13 @@ mod tests {
 
     #[test]
     fn a_file_that_is_closed_again_and_again_is_saved_only_so_often() {
-        assert_eq!(seconds(&Vec::from_iter((0..8).map(|second| (second, "a", Event::Finished)))), [0, 5, 10]);
+        assert_eq!(seconds(&Vec::from_iter((0..8).map(|second| (second, "a", Event::Closed)))), [0, 5, 10]);
+    }
+
+    #[test]
+    fn a_closed_file_rests_only_until_another_change_is_due() {
+        let events = [(0, "out", Event::Written), (6, "out", Event::Closed), (7, "done", Event::Closed)];
+        assert_eq!(taken(&events), [(5, "out".into()), (7, "done".into()), (7, "out".into())]);
     }
 
     #[test]

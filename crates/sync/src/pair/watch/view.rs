@@ -22,7 +22,7 @@ impl View {
     pub async fn begin(pair: &Pair<'_>, side: &Side, is_source: bool) -> Result<Self> {
         Ok(match side {
             Side::Local(_) => Self::Local(is_source.then(Notices::new).transpose()?),
-            Side::Keel(folder) => Self::Keel(Followed::begin(pair.session, folder).await?.into()),
+            Side::Keel(folder) => Self::Keel(Followed::begin(pair.session, folder, is_source).await?.into()),
         })
     }
 
