@@ -46,6 +46,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Signers and servers keep what ends a power](kept-orders.md): why an unfinished change counts, and what could not be deleted
 - [A change of administrators needs a confirmation](confirmed-rotations.md): why a nomination cannot be withdrawn
 - [Reconciling after a loss](reconciling-after-a-loss.md): provisional epochs, and seven runs that broke the first rule
+- [Confirming members after a loss](confirming-members.md): why a recovery closes its projects, and who opens them
 - [Changes that outlive their command](changes-that-outlive-their-command.md): a log in the deciding ring, and a watermark in each other
 - [Dividing a quota](dividing-a-quota.md): a recount by the first ring, in place of shares that clients computed
 - [A review of quotas, names and old blocks](a-review-of-quotas-and-names.md): six faults where two features meet, and 8,689 blocks replayed

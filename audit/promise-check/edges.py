@@ -676,6 +676,7 @@ def lost_lookup():
     with meanwhile(lambda: (s3_code(eager.head_bucket, Bucket="new"), time.sleep(0.3))):
         code, said, _ = keel(None, "admin", "recover", "--lost", ",".join(s.name for s in lost))
     expect("the probe", code == 0 and "dropped4" not in keel(None, "admin", "users")[1], "the recovery drops it")
+    keel(None, "admin", "confirm")
     project(ann, "new", *[] if DOCTORED else [bob, cy])
     for who, s3 in (("a gateway that kept asking", eager), ("one that was idle", idle)):
         for name in ("new", "old"):

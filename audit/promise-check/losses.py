@@ -83,6 +83,14 @@ class Loss(run.Run):
             self.autopsy()
             raise run.Stuck
         self.world.note("recovered")
+        self.confirm()
+
+    def confirm(self) -> None:
+        """The owner confirms from a second machine, so that her own profile must still be told of the loss."""
+        owner, second = self.load.owner, L.User(self.world, "owner's second", self.load.owner.site)
+        shutil.copytree(owner.profile, second.profile, ignore=shutil.ignore_patterns("floors-*", "memory-*", "*.tmp"))
+        names = [it["name"] for it in second.insist("project", "ls")]
+        each(lambda name: second.insist("project", "confirm", name, "--yes"), names)
 
     def accept(self, user: L.User) -> None:
         line, said = user.run("accept", ("", ""), ["accept-loss"])

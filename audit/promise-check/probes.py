@@ -129,6 +129,8 @@ def dropped_save():
     time.sleep(2)
     code, said, _ = keel(None, "admin", "recover", "--lost", ",".join(s.name for s in signers + caches))
     expect("P87", code == 0 and "SAVES MAY BE LOST" in said, "recover warns")
+    expect("P94", keel(cy, "cp", "-", "keel://p/a", content=b"early")[0] == 6, "a member waits for a confirmation")
+    keel(None, "admin", "confirm")
     keel(cy, "cp", "-", "keel://p/a", content=b"other two")
     for round in range(2):
         for user in (ann, bob):

@@ -124,6 +124,7 @@ def lost_snapshot() -> None:
     time.sleep(2)
     keel(None, "admin", "recover", "--lost", ",".join(it.name for it in signers))
     must(ann, "accept-loss")
+    must(ann, "project", "confirm", "p", "--yes")
     must(ann, "cp", "-", "keel://p/later", content=b"later")
     if DOCTORED:
         must(ann, "rm", "keel://p/dropped")

@@ -1,6 +1,6 @@
 # CL2a and CL12b: until whoever saw a lost change speaks, others act as if it never was
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -10,7 +10,19 @@ A model found both, fixing CL2 and CL12a. A recovery drops a snapshot, or an `un
 
 Take two runs with the same recovery. In one, an owner made the change in the lost time. In the other she did nothing. She is away in both. Every surviving server and every other profile has the same state in the two. So a rule that refuses in the first also refuses in the second, for as long as she is away.
 
-## What was weighed
+## Fix
+
+The ring refuses in both runs, until any one owner has [confirmed the members](../confirming-members.md). The same leak showed in a plain project, and ends the same way.
+
+## Cost
+
+Ruleset 3. P94 has an exception: saves wait for the confirmation. An owner who confirms before the author has spoken can still let the removed member in, or use the name.
+
+## Tests
+
+The first two tests of `cli/tests/cluster/lost_names/unconfirmed.rs`, and `execution/tests/execution/confirm_members.rs`. Planted: `w24-`.
+
+## What else was weighed
 
 None of these was built.
 

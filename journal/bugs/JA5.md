@@ -1,6 +1,6 @@
 # JA5: a change of rights that only the first ring has lost stays in the others
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -12,20 +12,17 @@ The log runs one way, and a later ring keeps only its watermark, so nobody has t
 
 ## Fix
 
-None yet. This design was worked out, and not built:
+The first ring logs its loss, and the project is closed in every ring until an owner [confirms its members](../confirming-members.md). That leaves each member the least right that any ring gave her.
 
-1. Under ruleset 2, a later ring keeps each entry that it applies, and a query reads that copy by a key.
-2. In its first block of an era, the first ring notes where its log ended. Its members vouch for the copies' entries from there on.
-3. It applies each that an owner has signed, unless its subject has been decided since (rule W8), and logs it again. Snapshots are left out.
-4. A later ring takes an entry that it has applied before as done.
+An earlier design had each later ring keep the entries that it applied, and the first ring take them back. It was never built.
 
 ## Cost
 
-None.
+Ruleset 3. A lost `share` must be made again. A lost change of settings still stays in the later rings, and `keel status` reports it.
 
 ## Tests
 
-`audit/bugs/JA5.sh` shows it.
+`w24_a_confirmation_leaves_each_member_of_a_split_project_her_least_right_in_every_ring` in `cli/tests/cluster/lost_names/unconfirmed.rs`. Planted: `w24-later-rings-are-not-told`, `w24-the-greatest-right-is-confirmed`.
 
 ## What else was weighed
 

@@ -1,6 +1,6 @@
 # OP49: the name of a snapshot that 00a1d654 took is used again after a restore
 
-**State:** open
+**State:** not fixed. No disk has the name, so it is among the manual's limits.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ Learning them at a project's first use would spare that step. It adds a read tha
 
 ## Tests
 
-`n9_a_listing_tells_a_profile_of_the_snapshots_that_it_took_without_a_record` in `cli/tests/cluster/lost_names.rs`. Planted: `n9-listing-teaches-nothing`. The script still shows the bug.
+`n9_a_listing_tells_a_profile_of_the_snapshots_that_it_took_without_a_record` in `cli/tests/cluster/lost_names.rs`. Planted: `n9-listing-teaches-nothing`.

@@ -193,6 +193,7 @@ impl Grounds {
             | Command::Split(_)
             | Command::SetOwner(_)
             | Command::MoveAnchor(_)
+            | Command::ConfirmPlainProjects { .. }
             | Command::SetCap(_) => Ok(()),
         }
     }

@@ -12,6 +12,7 @@ pub mod words;
 
 pub mod balance;
 mod cap;
+pub mod confirm_members;
 mod error;
 mod evidence_file;
 mod grounds;

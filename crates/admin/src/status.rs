@@ -149,6 +149,18 @@ impl Status {
         self
     }
 
+    /// Adds the projects whose members nobody has confirmed since a recovery. Their owners may take weeks, and nothing is
+    /// at risk meanwhile, so the verdict stays.
+    pub async fn with_unconfirmed(mut self, operator: &Operator<Remote>, survey: &Survey) -> Self {
+        let text = match operator.unconfirmed_projects(survey).await {
+            Ok(unconfirmed) if unconfirmed.is_empty() => return self,
+            Ok(unconfirmed) => crate::confirm_members::next_step(&unconfirmed),
+            Err(_) => "could not check whether any project waits for `keel project confirm`".into(),
+        };
+        add_finding(&mut self.findings, Severity::Fine, true, None, text);
+        self
+    }
+
     /// Adds what automatic balancing is doing, and what it has decided lately. It adds nothing if there is no policy.
     pub async fn with_balancing(mut self, operator: &Operator<Remote>) -> Self {
         let directory = operator.directory();

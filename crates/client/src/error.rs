@@ -257,7 +257,9 @@ impl Error {
             | Self::Unavailable(_) => Class::Unavailable,
             Self::Denied
             | Self::ChangedHands { .. }
-            | Self::Refused(Refusal::Denied | Refusal::Quota | Refusal::TooManyVersions) => Class::Denied,
+            | Self::Refused(
+                Refusal::Denied | Refusal::Unconfirmed | Refusal::Quota | Refusal::TooManyVersions,
+            ) => Class::Denied,
             Self::Unverified(_) | Self::Rewound { .. } | Self::Miscited(_) | Self::BytesLost(_) => {
                 Class::Unverified
             }

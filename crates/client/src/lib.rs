@@ -34,7 +34,7 @@ pub use floor_store::FloorStore;
 pub use handle::{Access, Change, ClosedProject, DeletedFile, DeletedPage, Earlier, Identity, IdentityKind};
 pub use handle::{AddedKeys, KeyHolders, LeftBehind, Lister, MissedRings, NewKey, Survivors, origin_of};
 pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE, moves_that_fit};
-pub use handle::{Changed, EndedRight, Feed, PlaceOfRight};
+pub use handle::{Changed, EndedRight, Feed, MemberList, PlaceOfRight};
 pub use handle::{ListedSnapshot, Publication, TakenSnapshot, name_at, split_name};
 pub use leases::{LEASE_SECONDS, LEASES, MOUNT_LABEL, is_lease, is_named_like_a_lease};
 pub use private::{Fingerprint, Holder, PrivacyError, Role};

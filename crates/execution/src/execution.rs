@@ -174,6 +174,9 @@ impl Execution {
         } else if parent.era != rules.committee.era {
             execution.doubt_shares()?;
         }
+        if era != parent.era && is_provisional && ruleset >= Ruleset::FOURTH {
+            execution.doubt_members()?;
+        }
         Ok(execution)
     }
 
@@ -277,6 +280,8 @@ impl Execution {
                 self.require_first_ring(request)?;
                 self.set_cap(request, proven_order, self.time_for(proven_order))?
             }
+            Op::ConfirmMembers { eras } => self.confirm_members(request, eras)?,
+            Op::ConfirmPlainProjects(proven_order) => self.confirm_plain_projects(proven_order)?,
             Op::Foretell(proven_order) => self.foretell(request, proven_order)?,
             Op::Vouch { after, change } => self.vouch(request, *after, change)?,
             Op::VouchForLoss(start, end) => self.vouch_for_loss(request, *start, *end)?,

@@ -26,7 +26,7 @@ impl Execution {
         let (catalog, version) = self.version_in(fact)?;
         match Record::from_metadata(&version.metadata) {
             Some(Record::Project(project)) if project.id == request.key.project => {
-                self.take_claim(&catalog, version.number, project)?;
+                self.take_claim(&catalog, &version, project)?;
             }
             Some(Record::Removal(removal)) if removal.project == request.key.project => {
                 self.take_removal(&catalog, &removal)?;

@@ -19,6 +19,7 @@ mod calls;
 mod cap;
 mod catalog;
 mod chores;
+mod confirm_members;
 mod draft;
 mod dry_run;
 mod execution;

@@ -16,6 +16,7 @@ use keel_proof::limits::PROJECT_CHANGE_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::{CHANGE_BURST, CHANGE_PERIOD, ProjectChange, Watermark};
 use keel_proof::room::Recount;
+use keel_proof::state::Confirmed;
 use keel_proof::{Blob, Ruleset, Settings, SignedRequest, encode};
 use keel_proof::{Hash, Key, Ledger, Op, ProjectId, Refusal, Request, RequestId, Right};
 
@@ -125,6 +126,9 @@ impl Execution {
         if self.follows(Ruleset::SECOND) && change.request.is_empty() {
             return Ok(());
         }
+        if self.follows(Ruleset::FOURTH) && *change.request == *ProjectChange::DOUBTS_MEMBERS {
+            return Ok(self.state.set_confirmed(project, Confirmed::Awaited)?);
+        }
         let signed: SignedRequest = borsh::from_slice(&change.request).map_err(|_| Refusal::Invalid)?;
         let verified = self.rules.verifier.request(self.rules.committee.cluster, &signed);
         let (id, request) = (verified.map_err(|_| Refusal::Denied)?.id, &signed.request);
@@ -149,6 +153,9 @@ impl Execution {
             Op::TakeSnapshot(take) => self.record_snapshot(id, request, take, change.time)?,
             Op::ConfirmSnapshot { snapshot, is_one_instant } if self.follows(Ruleset::THIRD) => {
                 self.record_confirmation(project, snapshot, *is_one_instant)?
+            }
+            Op::ConfirmMembers { eras } if self.follows(Ruleset::FOURTH) => {
+                self.record_members_confirmed(project, eras)?
             }
             Op::RemoveSnapshot(name) => self.forget_snapshot(project, name)?,
             Op::Configure(changes) => self.change_settings(request, changes, None)?,

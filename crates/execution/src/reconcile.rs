@@ -11,7 +11,7 @@ use keel_proof::reconciliation::{Reconciliation, RegisteredProject, Repair};
 use keel_proof::removal::Removal;
 use keel_proof::{
     Committee, Condition, Directory, Era, Key, Op, ProjectId, Refusal, Request, RequestId, RingId, Ruleset,
-    VersionNumber,
+    Version,
 };
 
 use crate::Rules;
@@ -38,7 +38,7 @@ impl Rules {
 /// The side of a project's ring.
 impl Execution {
     /// Founds the project that this version of the catalog's record names, unless the ring has it, and keeps the record.
-    pub(crate) fn take_claim(&mut self, catalog: &Committee, number: VersionNumber, claim: Project) -> Step {
+    pub(crate) fn take_claim(&mut self, catalog: &Committee, version: &Version, claim: Project) -> Step {
         let is_new = self.owners(claim.id)? == 0;
         if is_new {
             require(!self.rules.committee.is_provisional && !catalog.is_provisional, Refusal::Provisional)?;
@@ -46,10 +46,13 @@ impl Execution {
             require(!self.state.registered(claim.id)?.removal.is_committed(), Refusal::Outdated)?;
         }
         self.create_project(claim.id, claim.owner)?;
+        if is_new {
+            self.confirm_if_new(claim.id, version.time)?;
+        }
         if let Some(restored) = claim.restored.as_ref().filter(|_| is_new) {
             self.note_closing(claim.id, restored.closed_in)?;
         }
-        self.update_register(claim.id, |entry| entry.learn_claim((number, claim)))
+        self.update_register(claim.id, |entry| entry.learn_claim((version.number, claim)))
     }
 
     /// Rule W18. A ring that has missed the closing would confirm the project's old name, and never its new one. This

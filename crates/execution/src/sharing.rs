@@ -19,8 +19,11 @@ impl Execution {
     pub(crate) fn require_right(&self, request: &Request, needed: Right) -> Step {
         let project = request.key.project;
         if project != ProjectId::CATALOG && self.state.right(project, &request.author)? >= Some(needed) {
-            return Ok(());
+            // Rule W24: a removed member may have the key.
+            let is_encrypted = project.is_private() && request.content().is_some();
+            return if is_encrypted { self.require_confirmed(project) } else { Ok(()) };
         }
+        require(!self.state.is_suspended(project, &request.author)?, Refusal::Unconfirmed)?;
         let exists = project == ProjectId::CATALOG || self.owners(project)? > 0;
         Err(if exists { Refusal::Denied } else { Refusal::NoProject }.into())
     }

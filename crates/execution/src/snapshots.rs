@@ -2,7 +2,7 @@
 //!
 //! A snapshot is only a name for a height (rule N1). What keeps its versions is in `pins`.
 
-use keel_proof::snapshot::{Cite, Cited, Snapshot, SnapshotId, TakeSnapshot, Timing, check_name};
+use keel_proof::snapshot::{Cite, Cited, Snapshot, SnapshotId, TakeSnapshot, Timing, check_name, era_at};
 use keel_proof::{ProjectId, Refusal, Request, RequestId, Right, Ruleset, Time};
 
 use crate::execution::{Execution, Step, require};
@@ -12,6 +12,7 @@ impl Execution {
     pub(crate) fn take_snapshot(&mut self, id: RequestId, request: &Request, take: &TakeSnapshot) -> Step {
         self.authorize_decision(request)?;
         self.require_unused(request.key.project, &take.name)?;
+        self.require_confirmed(request.key.project)?;
         self.record_snapshot(id, request, take, self.time)
     }
 
@@ -90,7 +91,7 @@ impl Execution {
         require(self.follows(Ruleset::SECOND), Refusal::Invalid)?;
         // Rule N4: a recovery may have lost this snapshot, and the files have changed since.
         require(
-            take.era_at(&committee.range.first_key(project).path) == Some(committee.era),
+            era_at(&take.eras, &committee.range.first_key(project).path) == Some(committee.era),
             Refusal::Outdated,
         )?;
         // A later ring may have an older one of this name, which the first ring has lost. Earlier rules replaced that.

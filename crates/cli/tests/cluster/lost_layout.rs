@@ -491,8 +491,12 @@ fn accepting_a_loss_follows_the_profiles_last_decisions_and_names_those_that_it_
     run(&cluster, "li", "accept-loss");
     let members = run(&cluster, "li", "project members p");
     assert!(members.contains("read   eve") && members.contains("read   ada"), "{members}");
-    let told = String::from_utf8(cluster.keel("ada", &["accept-loss"]).output().unwrap().stderr).unwrap();
-    assert!(told.starts_with("cy (") && told.contains("has a right in keel://p"), "{told}");
+    let accept =
+        || String::from_utf8(cluster.keel("ada", &["accept-loss"]).output().unwrap().stderr).unwrap();
+    assert!(accept().contains("may have a right in keel://p"));
+    run(&cluster, "li", "project confirm p --yes");
+    let told = accept();
+    assert!(told.contains("\ncy (") && told.contains("has a right in keel://p"), "{told}");
 }
 
 const NEW: [&str; 4] = ["a-2", "b-2", "c-2", "d-2"];

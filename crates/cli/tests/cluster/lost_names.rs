@@ -1,5 +1,7 @@
 //! What a project's name means after a recovery that has dropped a removal or a claim (rules W16 and W17).
 
+mod unconfirmed;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
@@ -90,10 +92,11 @@ impl Scene {
         forget(&self.0.path("una"));
     }
 
-    /// As [`Self::fail`], and every ring is then recovered.
+    /// As [`Self::fail`]. Every ring is then recovered, and its plain projects are confirmed.
     fn lose(&mut self, absent: &[&str], meanwhile: impl FnOnce(&Self)) {
         self.fail(absent, meanwhile);
         succeeds(&mut self.0.order(&["recover", "--lost", "b-1,c-1,d-1"]));
+        succeeds(&mut self.0.order(&["confirm"]));
     }
 
     fn recover(&self, options: &[&str]) -> Command {
@@ -157,6 +160,7 @@ fn w16_a_removal_that_a_ring_has_lost_is_finished_and_erases_no_save() {
         assert_eq!(scene.run("una", &format!("ls keel://{name}")), "new\n");
         fails(&mut scene.keel("ada", &format!("cp precious keel://{name}/b")), 6, "keel project forget");
         scene.run("una", &format!("project restore {name}~{:x} --as old-{name}", old.0));
+        scene.run("una", &format!("project confirm old-{name} --yes"));
         assert_eq!(scene.run("ada", &format!("cat --version 1 keel://old-{name}/a")), "precious");
     }
     // No ring confirms the old project's name, so it may be made private, and by anyone.
@@ -184,6 +188,7 @@ fn w16_a_split_project_whose_removal_was_lost_keeps_its_files_within_reach() {
     fails(&mut scene.keel("ada", &format!("cp -r {by_id} rescued")), 6, "may not read");
     fails(&mut scene.keel("una", "project rm --erase-history --yes reef"), 4, "still has files");
     scene.run("una", "project restore reef");
+    scene.run("una", "project confirm reef --yes");
     assert_eq!(scene.run("ada", "cat keel://reef/a"), "precious");
     assert_eq!(scene.run("ada", "cat --version 1 keel://reef/z"), "precious");
 }
@@ -353,8 +358,16 @@ fn a_listing_by_id_passes_over_no_ring_that_still_has_files() {
     fails(&mut scene.recover(&["--ring", &format!("0,{}", project.born_in())]), 5, "not finished");
     ["b-1", "c-1", "d-1"].iter().for_each(|name| scene.0.start(name));
     succeeds(&mut scene.0.order(&["recover"]));
+    // `project confirm` would make the rings agree first.
+    scene.call(async |una| {
+        let first = una.is_confirmed_at(&Key::new(project, ""), Recency::Fresh).await.unwrap();
+        let eras = vec![(String::new(), first.certificate.header.era), ("m".into(), Default::default())];
+        una.decide(project, Op::ConfirmMembers { eras }).await.unwrap().saved().unwrap();
+    });
     let code = |line: String| scene.keel("ada", &line).output().unwrap().status.code();
-    eventually("the second ring is back", || code(format!("cat {by_id}/z")) == Some(6));
+    let complaint = || scene.keel("ada", &format!("cat {by_id}/z")).output().unwrap().stderr;
+    eventually("the second ring is back", || String::from_utf8_lossy(&complaint()).contains("may not read"));
+    assert_eq!(code(format!("cat {by_id}/z")), Some(6));
     assert_eq!(scene.run("ada", &format!("cat {by_id}/a")), "precious");
 
     let synced = code(format!("sync --delete {by_id} mine"));
@@ -486,6 +499,7 @@ fn n7_a_healthy_rings_part_is_read_though_the_first_ring_has_lost_the_snapshot()
     fails(&mut scene.recover(&["--ring", &format!("0,{}", project.born_in())]), 5, "not finished");
     ["b-1", "c-1", "d-1"].iter().for_each(|name| scene.0.start(name));
     scene.reconcile();
+    scene.run("una", "project confirm reef --yes");
     assert_eq!(scene.run("ada", "cat keel://reef@paper/z"), "precious");
     fails(&mut scene.keel("ada", "ls keel://reef@paper"), 3, "lacks its part");
     fails(&mut scene.keel("una", "snapshot create reef paper"), 4, "never used twice");
@@ -553,6 +567,8 @@ fn n9_the_address_of_a_snapshot_whose_project_is_lost_means_no_other_files() {
 fn a_private_save_goes_on_after_a_loss_and_hides_nothing() {
     let mut scene = Scene::new();
     scene.run("ada", "project create reef --private --no-recovery-key");
+    scene.run("ada", "back-up-key ada.key");
+    scene.run("laptop", "login --backup ada.key");
     fs::set_permissions(scene.0.path("precious"), fs::Permissions::from_mode(0o600)).unwrap();
     scene.run("ada", "cp precious keel://reef/old");
     scene.run("ada", "project create plain");
@@ -564,6 +580,7 @@ fn a_private_save_goes_on_after_a_loss_and_hides_nothing() {
             scene.run("ada", line);
         }
     });
+    scene.run("laptop", "project confirm reef --yes");
     scene.run("ada", "cp precious keel://plain/new");
     scene.run("ada", "cp precious keel://reef/new");
     succeeds(

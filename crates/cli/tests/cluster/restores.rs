@@ -98,6 +98,8 @@ fn waits_for_a_recovery(mut cluster: Installation) -> (Installation, String) {
     let doctor = cluster.keel("ann", &["doctor"]).output().unwrap();
     assert!(String::from_utf8_lossy(&doctor.stdout).contains("run `keel admin recover`"), "{doctor:?}");
     let said = succeeds(&mut cluster.order(&["recover"]));
+    succeeds(&mut cluster.keel("ann", &["accept-loss"]));
+    succeeds(&mut cluster.order(&["confirm"]));
     succeeds(&mut save(&cluster, "ada", "another", &[]));
     fails(&mut cluster.keel("una", &["cat", "--version", "2", "keel://p/f"]), 7, "lost");
     (cluster, said)
@@ -183,6 +185,7 @@ fn a_sync_keeps_a_file_whose_version_has_lost_its_bytes() {
     PRIMARIES.iter().for_each(|name| cluster.start(name));
     cluster.await_status(5, "came back with old or empty disks");
     succeeds(&mut cluster.order(&["recover"]));
+    succeeds(&mut cluster.order(&["confirm"]));
     fs::create_dir(cluster.path("work")).unwrap();
     fs::write(cluster.path("work/f"), "two").unwrap();
     let sync = || succeeds(&mut cluster.keel("una", &["sync", "keel://p", "work"]));
@@ -205,6 +208,7 @@ fn recovered(mut cluster: Installation) -> Installation {
     PRIMARIES.iter().for_each(|name| cluster.start(name));
     cluster.await_status(5, "came back with old or empty disks");
     succeeds(&mut cluster.order(&["recover"]));
+    succeeds(&mut cluster.order(&["confirm"]));
     cluster
 }
 

@@ -172,6 +172,7 @@ fn a_dropped_private_project_opens_with_its_authors_key_alone_and_can_be_created
     });
 
     succeeds(&mut cluster.keel("una", &["project", "create", "p", "--private", "--no-recovery-key"]));
+    succeeds(&mut cluster.keel("una", &["project", "confirm", "p", "--yes"]));
     succeeds(&mut cluster.keel("una", &["cp", "f", "keel://p/f"]));
     assert_eq!(succeeds(&mut cluster.keel("laptop", &["cat", "keel://p/f"])), "thesis");
 }

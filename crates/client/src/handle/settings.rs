@@ -128,7 +128,7 @@ impl User {
     }
 
     /// The grants in the ring that holds `key`. The evidence is that of the last page.
-    async fn members_at(
+    pub(super) async fn members_at(
         &self,
         key: &Key,
         recency: Recency,

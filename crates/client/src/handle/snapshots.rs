@@ -138,7 +138,7 @@ impl User {
         for names in names.chunks(NAMES_AT_ONCE) {
             match self.ledger_at(&first, Recency::NEVER_BACKWARD).await {
                 Ok(ledger) if ledger.certificate.header.era > Era(0) => {}
-                Ok(_) | Err(Error::Denied | Error::NoRing) => break,
+                Ok(_) | Err(Error::Denied | Error::Refused(Refusal::Unconfirmed) | Error::NoRing) => break,
                 Err(error) => return Err(error),
             }
             let update = self.prepare(first.clone(), Op::RetireSnapshotNames(names.into()))?;
@@ -297,7 +297,7 @@ impl User {
 }
 
 /// After that error every ring has come to the request. The review shows whether each took its part.
-fn unless_a_ring_only_differs(error: Error) -> Result<(), Error> {
+pub(super) fn unless_a_ring_only_differs(error: Error) -> Result<(), Error> {
     match error {
         Error::Unfinished(why) if matches!(*why, Error::RingDiffers(_)) => Ok(()),
         other => Err(other),

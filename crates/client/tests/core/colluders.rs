@@ -201,7 +201,7 @@ impl Colluders {
         world.rings[&project.born_in()].1.clone()
     }
 
-    /// The administrators recover one half of a split from this state.
+    /// The administrators recover one half of a split from this state, and say that saves may be lost. It reopens at once.
     pub fn recover_from(&self, survivor: Executed) {
         let (mut world, last) = (self.world.lock(), survivor.header.clone());
         let (ring, half) = (last.ring, world.halves.get_mut(&last.ring).unwrap());
@@ -211,7 +211,9 @@ impl Colluders {
             self.ordered(Command::Recover { last: last.into(), next: next.clone().into(), position: None });
         half.extend(&Verifier::default(), &[EpochChange::Recovery(order.into())]).unwrap();
         let (rules, tip) = world.rings.get_mut(&ring).unwrap();
-        (rules.committee, *tip) = (next.into(), survivor);
+        (rules.committee, *tip) = (Committee { is_provisional: true, ..next.clone() }.into(), survivor);
+        world.advance(ring, None);
+        world.rings.get_mut(&ring).unwrap().0.committee = next.into();
     }
 
     fn ordered(&self, command: Command) -> ProvenOrder {

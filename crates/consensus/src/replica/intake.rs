@@ -412,6 +412,7 @@ fn needs_administrators(op: &Op) -> bool {
         | Op::Appoint(_)
         | Op::SetOwner(_)
         | Op::SetCap(_)
+        | Op::ConfirmPlainProjects(_)
         | Op::Foretell(_)
         | Op::FollowCatalog(_)
         | Op::Join { .. }

@@ -13,7 +13,7 @@ fn append(position: u64, entry: &[u8], grants: &[(u32, Option<Right>)]) -> Op {
 fn page(ring: &Ring, from: u64) -> (Vec<Blob>, bool) {
     let query = Query::Keyring { key: ring.rules.committee.range.start.clone().max(file("")), from };
     match ring.tip.state.prove(&ring.tip.header.range, &query).unwrap().0 {
-        Found::Keyring { entries, has_more } => (entries, has_more),
+        Found::Keyring { entries, has_more, .. } => (entries, has_more),
         found => panic!("{found:?}"),
     }
 }

@@ -46,6 +46,11 @@ pub enum Command {
     /// Nobody signs this. It stands in a [`DecisionProof`](crate::balance::DecisionProof) that only proves a later committee
     /// of the catalog to this ring (rule E7).
     MoveAnchor(RingId),
+    /// Confirms the members that this ring's plain projects have in this era (rule W24).
+    ConfirmPlainProjects {
+        ring: RingId,
+        era: crate::Era,
+    },
 }
 
 /// Asks a fenced epoch's members to agree on its one successor, before the [`Command::Recover`] for it is sent (rule
@@ -253,9 +258,11 @@ impl Order {
     /// chain, which must verify for ever.
     pub fn expires(&self) -> Option<Time> {
         match &self.command {
-            Command::Publish(_) | Command::Fence { .. } | Command::Reserve(_) | Command::Reconcile(_) => {
-                Some(self.planned + ORDER_LIFETIME)
-            }
+            Command::Publish(_)
+            | Command::Fence { .. }
+            | Command::Reserve(_)
+            | Command::Reconcile(_)
+            | Command::ConfirmPlainProjects { .. } => Some(self.planned + ORDER_LIFETIME),
             Command::ChangeMembers(MemberChange { expires, .. })
             | Command::Split(Split { expires, .. })
             | Command::SetOwner(SetOwner { expires, .. })

@@ -45,7 +45,8 @@ pub struct ProjectChange {
     pub number: u64,
     pub time: Time,
     /// The [`crate::SignedRequest`] that asked for it. It is kept encoded, since a request may hold a change, and
-    /// decoding must not nest without bound. It is empty if the entry only begins a recount (rule W15).
+    /// decoding must not nest without bound. It is empty if the entry only begins a recount (rule W15), or it is
+    /// [`Self::DOUBTS_MEMBERS`].
     pub request: Blob,
     /// A digest of the first ring's rights, settings and cap after the change.
     pub result: Hash,
@@ -67,6 +68,11 @@ pub struct Watermarks {
     /// A membership that the catalog's log has, though this ring has seen it ended. If the ring is level with the log,
     /// a recovery of the catalog has lost the removal (rule W11).
     pub lost_removal: Option<Membership>,
+}
+
+impl ProjectChange {
+    /// In place of a request: the first ring may have lost changes, so the project is unconfirmed (rule W24).
+    pub const DOUBTS_MEMBERS: &[u8] = &[0];
 }
 
 impl Watermark {

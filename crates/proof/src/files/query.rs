@@ -135,6 +135,10 @@ pub enum Query {
     },
     /// A page of the files that have changed since an earlier state (rule Y1).
     Feed(Box<state::FeedQuery>),
+    /// Whether the members of the key's project may use their rights (rule W24). The path only picks the ring.
+    IsConfirmed(Key),
+    /// Whether the user has a right that she may not use, by that rule. It proves a refusal to a member.
+    IsSuspended(ProjectId, PublicKey),
 }
 
 /// The result of a [`Query`].
@@ -168,6 +172,8 @@ pub enum Found {
     Keyring {
         entries: Vec<Blob>,
         has_more: bool,
+        /// Rule W24.
+        are_members_confirmed: bool,
     },
     Watermarks(Watermarks),
     /// Each entry with its number.
@@ -197,6 +203,8 @@ pub enum Found {
     },
     Cited(Option<Cited>),
     Feed(state::FeedPage),
+    /// The result of `IsConfirmed` or `IsSuspended`.
+    Holds(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -244,6 +252,7 @@ impl Query {
             | Self::Keyring { key, .. }
             | Self::Members { key, .. }
             | Self::Watermarks(key)
+            | Self::IsConfirmed(key)
             | Self::Register { key, .. }
             | Self::Parts { key, .. } => Some(key.clone()),
             Self::List { prefix, from, .. }
@@ -253,6 +262,7 @@ impl Query {
                 Some(Key::new(prefix.project, from.max(&prefix.path)))
             }
             Self::Right(project, _)
+            | Self::IsSuspended(project, _)
             | Self::RightUnderFirstRules(project, _)
             | Self::Cited { project, .. }
             | Self::NextChange { project, .. } => Some(Key::new(*project, "")),
@@ -285,12 +295,13 @@ impl Query {
             | Self::Uploads { prefix: key, .. }
             | Self::ListEarlier { prefix: key, .. } => Some(key.project),
             Self::Right(project, _)
+            | Self::IsSuspended(project, _)
             | Self::RightUnderFirstRules(project, _)
             | Self::Cited { project, .. }
             | Self::NextChange { project, .. } => Some(*project),
             Self::Feed(query) => Some(query.prefix.project),
             Self::News { .. } => Some(ProjectId::CATALOG),
-            Self::Outcome(_) | Self::Watermarks(_) | Self::Register { .. } => None,
+            Self::Outcome(_) | Self::Watermarks(_) | Self::IsConfirmed(_) | Self::Register { .. } => None,
         }
     }
 
@@ -342,6 +353,7 @@ impl Query {
             | Self::Keyring { key, .. }
             | Self::Members { key, .. }
             | Self::Watermarks(key)
+            | Self::IsConfirmed(key)
             | Self::Register { key, .. }
             | Self::Parts { key, .. } => range.contains(key),
             Self::List { prefix, from, .. }
@@ -351,7 +363,9 @@ impl Query {
                 range.contains(&Key::new(prefix.project, from.max(&prefix.path)))
             }
             Self::Outcome(_) => true,
-            Self::Right(project, _) | Self::RightUnderFirstRules(project, _) => range.meets(*project),
+            Self::Right(project, _)
+            | Self::IsSuspended(project, _)
+            | Self::RightUnderFirstRules(project, _) => range.meets(*project),
             Self::Cited { project, .. } | Self::NextChange { project, .. } => {
                 range.contains(&Key::new(*project, ""))
             }

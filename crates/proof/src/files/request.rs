@@ -204,6 +204,13 @@ pub enum Op {
         owner: PublicKey,
         enrolment: Box<Fact>,
     },
+    /// An owner confirms the project's members, in its first ring (rule W24).
+    ConfirmMembers {
+        /// The era in which she read them in each ring, as for [`snapshot::era_at`].
+        eras: Vec<(String, crate::Era)>,
+    },
+    /// Carries the administrators' order that confirms the members of the ring's plain projects. Anyone may submit it.
+    ConfirmPlainProjects(Box<ProvenOrder>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -334,6 +341,11 @@ pub enum Refusal {
     Shedding,
     #[error("a change that must come before it has not applied")]
     Early,
+    #[error(
+        "a recovery may have lost changes to this project, so it is closed to all but its owners, and takes no snapshot and no \
+         private file, until one of its owners runs `keel project confirm` for it"
+    )]
+    Unconfirmed,
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.
@@ -389,6 +401,7 @@ impl Op {
             | Self::KeepName(..)
             | Self::VouchForLoss(..) => Ruleset::THIRD..=Ruleset::NEWEST,
             Self::After(_) | Self::Recover { .. } => Ruleset::FOURTH..=Ruleset::NEWEST,
+            Self::ConfirmMembers { .. } | Self::ConfirmPlainProjects(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

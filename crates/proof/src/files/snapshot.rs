@@ -137,11 +137,9 @@ impl SnapshotTotals {
     }
 }
 
-impl TakeSnapshot {
-    /// The era that its author found in the ring which holds this path.
-    pub fn era_at(&self, path: &str) -> Option<Era> {
-        self.eras.iter().rfind(|(from, _)| **from <= *path).map(|(_, era)| *era)
-    }
+/// The era that a request's author found in the ring which holds this path. Each of `eras` holds from its path on.
+pub fn era_at(eras: &[(String, Era)], path: &str) -> Option<Era> {
+    eras.iter().rfind(|(from, _)| **from <= *path).map(|(_, era)| *era)
 }
 
 pub fn check_name(name: &str) -> Result<(), Invalid> {

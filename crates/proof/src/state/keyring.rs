@@ -32,14 +32,15 @@ pub(super) fn page(
     project: ProjectId,
     from: u64,
 ) -> Result<Found, MissingNode> {
+    let are_members_confirmed = super::confirmed::is_confirmed(map, project)?;
     let (mut entries, mut cursor) = (Vec::new(), map.section(&section(project, Part::Keyring))?);
     let mut item = cursor.seek(map, &from.to_be_bytes())?;
     while let Some(entry) = item {
         if !entries.is_empty() && is_full(map, entries.len(), PAGE_ITEMS) {
-            return Ok(Found::Keyring { entries, has_more: true });
+            return Ok(Found::Keyring { entries, has_more: true, are_members_confirmed });
         }
         entries.push(entry.decode()?);
         item = cursor.next(map)?;
     }
-    Ok(Found::Keyring { entries, has_more: false })
+    Ok(Found::Keyring { entries, has_more: false, are_members_confirmed })
 }

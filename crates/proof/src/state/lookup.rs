@@ -46,6 +46,10 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::RightUnderFirstRules(project, user) => {
             rights::right_while_open(map, *project, user).map(Found::Right)
         }
+        Query::IsConfirmed(key) => super::confirmed::is_confirmed(map, key.project).map(Found::Holds),
+        Query::IsSuspended(project, user) => {
+            super::confirmed::is_suspended(map, *project, user).map(Found::Holds)
+        }
         Query::Standing(key, user) => closure::standing(map, key.project, user).map(Found::Standing),
         Query::Members { key, from } => members(map, key.project, from),
         Query::Keyring { key, from } => keyring::page(map, key.project, *from),

@@ -4,6 +4,7 @@ mod calls;
 mod changes;
 mod chores;
 mod closure;
+mod confirmed;
 mod contents;
 mod earlier;
 mod feed;
@@ -40,6 +41,7 @@ use crate::{Listed, RequestKey, Right, RingId, Version};
 
 pub use changes::Changes;
 pub use chores::{Chore, ChoreKind};
+pub use confirmed::{Confirmed, Loss};
 pub use contents::{Bookmark, contents_of};
 pub use feed::{FeedPage, FeedQuery, Position};
 pub use moment::Moment;
@@ -142,10 +144,12 @@ impl State {
         Ok(matches!(record, Some(Record::User(user)) if !user.revoked))
     }
 
-    /// The user's right in the project. `None` if the user has no right or is revoked, or if there is no such
-    /// project. Anyone may read the catalog.
+    /// The user's right in the project. `None` if the user has no right or is revoked, if the right is suspended
+    /// (rule W24), or if there is no such project. Anyone may read the catalog.
     pub fn right(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
-        self.1.rights.get_or((project, *user), || rights::right(&mut self.0.reader(), project, user))
+        self.1
+            .rights
+            .get_or((project, *user), || confirmed::usable_right(&mut self.0.reader(), project, user))
     }
 }
 

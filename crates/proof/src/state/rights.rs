@@ -71,10 +71,9 @@ pub(super) fn is_revoked(map: &mut impl Entries, user: &PublicKey) -> Result<boo
 }
 
 impl Changes {
-    /// The user's right in the project. `None` if the user has no right or is revoked, or if there is no such
-    /// project.
+    /// As [`State::right`](super::State::right).
     pub fn right(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
-        let look_up = || right(&mut &self.map, project, user);
+        let look_up = || super::confirmed::usable_right(&mut &self.map, project, user);
         if self.map.has_written_watched() {
             look_up()
         } else {

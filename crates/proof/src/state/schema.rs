@@ -40,6 +40,8 @@
 //! | calls | period, hash of author, file and token | `Effect` |
 //! | watermarks | project | `Watermark` |
 //! | watermarks | `members` | the epoch of the catalog since which a membership must have been shown |
+//! | watermarks | `loss` | `Loss` |
+//! | watermarks | `confirmed`, project | `Confirmed` |
 //! | news | number | the number, and `News` |
 //! | news by record | the record's path | the number of its entry |
 //! | terms | nothing | the present term's first height and view, and how many terms have ended |
@@ -79,8 +81,10 @@ pub(super) const MOVED: &[u8] = b"moved";
 pub(super) const RIGHTS_CHECKSUM: &[u8] = b"rights";
 pub(super) const VOUCHERS: &[u8] = b"vouchers";
 
-/// A key in the section of watermarks.
+/// Keys in the section of watermarks. The last is followed by a project's id.
 pub(super) const MEMBERS_SINCE: &[u8] = b"members";
+pub(super) const LOSS: &[u8] = b"loss";
+pub(super) const CONFIRMED: &[u8] = b"confirmed";
 
 /// The prefix of the owners' keys in a project's section of decisions.
 pub(super) const PACE: &[u8] = b"pace";

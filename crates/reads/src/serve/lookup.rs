@@ -33,6 +33,8 @@ impl Proved {
 pub enum LookedUp {
     /// The header under which the reader has no right.
     Denied(Answer),
+    /// The proof that her right is suspended.
+    Unconfirmed(Answer),
     Found {
         proved: Proved,
         user: Option<KnownUser>,
@@ -61,6 +63,10 @@ pub fn look_up(
     if let Some(project) = project
         && let Some(answer) = denial(newest, *epoch, &floor.marks, project, &key)?
     {
+        if newest.state.is_suspended(project, &key)? {
+            let (_, answer) = prove(newest, *epoch, &floor.marks, &Query::IsSuspended(project, key))?;
+            return Ok(LookedUp::Unconfirmed(answer));
+        }
         return Ok(LookedUp::Denied(answer));
     }
     let (found, proved) = if may_abridge(read, newest) {

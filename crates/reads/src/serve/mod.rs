@@ -286,6 +286,7 @@ impl Reads {
         let mut to = Recipient { link, tag: read.tag, account: Account::Strangers, patience };
         let (mut proved, user, bytes) = match looked_up {
             LookedUp::Denied(answer) => return ctx.answer(to, Reply::Denied { answer, freshness }),
+            LookedUp::Unconfirmed(answer) => return ctx.answer(to, Reply::Unconfirmed { answer, freshness }),
             LookedUp::Found { proved, user, bytes } => (proved, user, bytes),
         };
         if let Proved::Whole(_, attested) = &mut proved {

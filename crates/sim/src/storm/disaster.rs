@@ -116,6 +116,7 @@ pub fn recover_from(sim: &mut Sim, mut lost: Vec<ServerId>) -> Verdict {
         lost.extend(blamed);
         results.push(result);
     }
+    sim.confirm_members();
     require(failed_runs < RUNS, "a recovery ends", || format!("with {lost:?} lost: {results:?}"))
 }
 
@@ -136,7 +137,7 @@ fn begin_recovery(sim: &mut Sim, lost: Vec<ServerId>) -> Job<Result<(), JobError
     sim.operate(async move |operator| recover(&operator, &lost).await.map(drop))
 }
 
-/// Does what `keel admin recover --lost` does.
+/// Does what `keel admin recover --lost` and `keel admin confirm` do.
 pub async fn recover(
     operator: &Operator<SimTransport>,
     lost: &[ServerId],
@@ -149,7 +150,9 @@ pub async fn recover(
     };
     let mut recovered = recover_rings().await?;
     operator.reconcile(&keys, &[]).await?;
-    let planned = operator.plan_withdrawal(&operator.survey().await, lost);
+    let survey = operator.survey().await;
+    operator.confirm_plain_projects(&keys, &survey).await?;
+    let planned = operator.plan_withdrawal(&survey, lost);
     if operator.withdraw(&keys, &planned, lost).await? == Withdrawal::TooLate {
         recovered.extend(recover_rings().await?);
     }

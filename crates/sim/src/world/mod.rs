@@ -1,5 +1,6 @@
 //! The simulated cluster, and the loop that runs it: take the next event, and schedule the events that it causes.
 
+mod confirm_members;
 mod copies;
 mod event_queue;
 mod faults;

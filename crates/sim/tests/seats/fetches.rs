@@ -28,6 +28,7 @@ fn recover(sim: &mut Sim, lost: &[ServerId]) {
         results.into_iter().collect::<Result<Vec<_>, _>>()
     });
     sim.finish(&job, JOB).expect("the recovery ends").unwrap();
+    sim.confirm_members();
 }
 
 fn to_member(message: ToMember) -> Message {

@@ -70,6 +70,13 @@ fn begin_save(sim: &mut Sim, user: usize, size: usize) -> CallId {
     sim.ask(user, Ask::Save(sim.file("file"), bytes, Condition::Always))
 }
 
+/// Only an owner's save can wait through a recovery that may lose saves, and then apply (rule W24).
+fn make_owner(sim: &mut Sim, user: u32) {
+    let grants = vec![(keel_sim::key("user", user).public(), Some(keel_proof::Right::Own))];
+    let call = sim.ask(0, Ask::Administer(sim.file(""), keel_proof::Op::Share { grants }));
+    saved(sim, call);
+}
+
 #[track_caller]
 fn saved(sim: &mut Sim, call: CallId) -> VersionNumber {
     match sim.wait(call).outcome() {

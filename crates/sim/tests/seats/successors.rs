@@ -322,6 +322,7 @@ fn sign_slowly(sim: &mut Sim) -> Rc<Cell<bool>> {
 #[test]
 fn members_that_are_named_as_lost_and_answer_are_fenced() {
     let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+    crate::make_owner(&mut sim, 1);
     let number = save(&mut sim, 0, 100);
     let is_signed = sign_slowly(&mut sim);
     let job = begin_recovering_all(&mut sim, &archive, &servers(1..4));
@@ -332,6 +333,7 @@ fn members_that_are_named_as_lost_and_answer_are_fenced() {
     is_signed.set(true);
     sim.finish(&job, JOB).expect("the job ends").unwrap();
     assert_eq!(crate::saved(&mut sim, during).count(), number.count() + 1);
+    sim.confirm_members();
     audit(&mut sim, number.next());
 }
 
@@ -390,6 +392,7 @@ fn a_recovery_keeps_what_members_save_that_come_back_while_its_order_is_signed()
     is_signed.set(true);
     sim.finish(&job, JOB).expect("the job ends").unwrap();
     assert_eq!(archive.recoveries().len(), 2, "an order was signed that would drop the save");
+    sim.confirm_members();
     assert_eq!(save(&mut sim, 2, 100).count(), number.count() + 1);
     audit(&mut sim, number.next());
 }
@@ -480,6 +483,7 @@ fn a_recovery_goes_on_from_what_only_followers_prove() {
     for (order, saved) in archive.recoveries().iter().zip(saved) {
         assert!(matches!(&order.command, Command::Recover { last, .. } if last.height >= saved));
     }
+    sim.confirm_members();
     assert_eq!(save(&mut sim, 1, 100).count(), number.count() + 1);
 }
 
@@ -528,6 +532,7 @@ fn members_that_come_back_out_of_the_survivors_reach_are_fenced_by_a_follower() 
 /// cannot reach these servers.
 fn come_back_to_a_signed_order(out_of_reach: &[u32]) {
     let (mut sim, archive, lost) = (cluster(1, 1..4), Archive::default(), servers(1..4));
+    crate::make_owner(&mut sim, 1);
     let number = save(&mut sim, 0, 100);
     lost.iter().for_each(|server| sim.cut_power(*server));
     lose_recovery_orders(&mut sim);
@@ -754,6 +759,7 @@ fn an_outdated_order_wins_if_a_lying_server_says_that_it_has_followed_it() {
 fn a_liar_that_withholds_a_certified_block_cannot_have_a_recovery_order_refused() {
     let (mut sim, ended) = recover_while_a_liar_shows_a_certificate(0..4, Duration::ZERO);
     ended.unwrap();
+    sim.confirm_members();
     save(&mut sim, 2, 100);
 }
 
@@ -763,6 +769,7 @@ fn a_recovery_ends_whatever_its_orders_date() {
     for deceived in [1..2, 1..4, 0..4] {
         let (mut sim, ended) = recover_while_a_liar_shows_a_certificate(deceived, secs(3600));
         ended.unwrap();
+        sim.confirm_members();
         save(&mut sim, 2, 100);
     }
 }
@@ -913,6 +920,7 @@ fn an_order_is_not_sent_if_saves_have_turned_up_while_it_was_signed() {
     assert!(sim.run_until(JOB, |_| archive.proposals() > 0));
     let number = save(&mut sim, 1, 100);
     sim.finish(&job, JOB).expect("the job ends").unwrap();
+    sim.confirm_members();
     assert_eq!(save(&mut sim, 2, 100).count(), number.count() + 1);
     audit(&mut sim, number.next());
 }

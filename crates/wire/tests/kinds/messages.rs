@@ -234,6 +234,7 @@ fn replies(pins: &mut Pins) {
         Reply::Layout(Some(keel_proof::LayoutProof { epoch_changes: epoch_changes(), pages: Vec::new() })),
         Reply::KeptOrders(vec![proven_order().order]),
         Reply::Silences(vec![(SERVER, 1)]),
+        Reply::Unconfirmed { answer: answer(), freshness: freshness() },
     ]);
     pins.variants([
         Declined::BUSY,

@@ -130,6 +130,8 @@ fn requests(pins: &mut Pins) {
         Op::Delete { condition: Condition::Always }
             .after(Some(RequestKey { expires: TIME, id: RequestId(HASH) })),
         Op::Recover { owner: USER, enrolment: Box::new(fact()) },
+        Op::ConfirmMembers { eras: vec![("path".into(), keel_proof::Era(3))] },
+        Op::ConfirmPlainProjects(proven_order()),
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -204,6 +206,17 @@ fn requests(pins: &mut Pins) {
             until: Some("until".into()),
             since: Some(keel_proof::state::Position { height: HEIGHT, serial: 9, mark: Default::default() }),
         })),
+        Query::IsConfirmed(key()),
+        Query::IsSuspended(PROJECT, USER),
+    ]);
+    pins.structure(keel_proof::state::Loss {
+        era: keel_proof::Era(3),
+        time: TIME,
+        are_plain_confirmed: true,
+    });
+    pins.variants([
+        keel_proof::state::Confirmed::In(keel_proof::Era(3)),
+        keel_proof::state::Confirmed::Awaited,
     ]);
     snapshots(pins);
 }
@@ -414,6 +427,7 @@ fn state(pins: &mut Pins) {
         ProjectNameKept,
         Shedding,
         Early,
+        Unconfirmed,
     ]);
 }
 
@@ -478,6 +492,7 @@ fn administration(pins: &mut Pins) {
             }],
         }),
         Command::MoveAnchor(RING),
+        Command::ConfirmPlainProjects { ring: RING, era: keel_proof::Era(3) },
     ]);
     pins.structure(keel_proof::Anchor { epoch: keel_proof::Epoch(3), digest: HASH });
     pins.structure(RegisteredProject {

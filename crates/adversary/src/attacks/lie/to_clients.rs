@@ -26,9 +26,10 @@ pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply
         )
         | (Reply::Slice(Slice(bytes)), _) => ctx.rng.corrupt(bytes),
         (Reply::Answer { freshness: Some(freshness), .. }, 1) => drop(freshness.attestations.pop()),
-        (Reply::Answer { answer, .. } | Reply::Denied { answer, .. }, 2) => {
-            corrupt_proof(ctx, &mut answer.proof)
-        }
+        (
+            Reply::Answer { answer, .. } | Reply::Denied { answer, .. } | Reply::Unconfirmed { answer, .. },
+            2,
+        ) => corrupt_proof(ctx, &mut answer.proof),
         (Reply::Answer { answer, slice, .. }, _) => {
             if question.and_then(|question| invent(ctx, &question, answer, slice)).is_none() {
                 forge_certificate(ctx, &mut answer.certificate, None);
@@ -78,6 +79,7 @@ pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply
         (Reply::HeldChunks { held, lacking }, _) => std::mem::swap(held, lacking),
         (
             Reply::Denied { .. }
+            | Reply::Unconfirmed { .. }
             | Reply::Declined(_)
             | Reply::Report(_)
             | Reply::Holdings(_)

@@ -12,6 +12,7 @@ macro_rules! say {
 mod admin_ctx;
 mod balance;
 mod cluster_spec;
+mod confirm;
 mod doctor;
 mod evidence;
 mod groups;
@@ -90,6 +91,8 @@ pub enum Job {
     /// Tell the catalog of every ring's newest members. The other jobs do this when they finish.
     Announce,
     Recover(recover::Args),
+    /// After a recovery that may have lost saves: check the users, and open the plain projects to their members again.
+    Confirm,
     #[command(subcommand)]
     Evidence(evidence::Command),
 }
@@ -135,6 +138,7 @@ async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<E
         Job::Balance(command) => balance::run(&admin_ctx().await?, command).await,
         Job::Announce => seats::announce(&admin_ctx().await?).await,
         Job::Recover(args) => recover::run(&mut admin_ctx().await?, args).await,
+        Job::Confirm => confirm::run(&admin_ctx().await?).await,
         Job::Evidence(command) => evidence::run(command, admin_ctx).await,
     };
     done.map(|()| ExitCode::SUCCESS)

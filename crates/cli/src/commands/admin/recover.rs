@@ -70,6 +70,9 @@ pub async fn run(admin_ctx: &mut AdminCtx, args: &Args) -> Result<()> {
         Err(error) => recovered = first_failure(recovered, Err(error)),
     }
     let recovered = first_failure(recovered, super::lost_orders::repeat(admin_ctx).await);
+    if let Err(error) = super::confirm::say_what_waits(admin_ctx).await {
+        note!("keel: some projects may wait for `keel project confirm`; see `keel status`: {error:#}");
+    }
     first_failure(recovered, await_content(admin_ctx, args, joiners).await)
 }
 

@@ -66,6 +66,12 @@ fn command(directory: &Directory, command: &Command) -> String {
             let lines = Vec::from_iter(repairs(directory, &reconciliation.repairs)).join("\n  ");
             format!("bring the catalog into line with the rings, on their word:\n  {lines}")
         }
+        Command::ConfirmPlainProjects { ring: id, era } => format!(
+            "{}: open its plain projects to the members that they have in era {}, though a recovery may have undone the \
+             removal or revocation of some; check `keel admin users` first",
+            ring(directory, *id),
+            era.0
+        ),
         Command::Fence { ring: id, epoch } => {
             format!("{}: stop epoch {epoch} for good", ring(directory, *id))
         }

@@ -61,7 +61,12 @@ async fn repeat(ended: &EndedRight, user: &User) -> Result<()> {
                     pass_on(ended, user, "may have").await;
                     false
                 }
-                Err(Error::NotFound(_) | Error::Denied) => false,
+                // She is no owner now, and must say what she knows before an owner confirms the members.
+                Err(Error::Refused(Refusal::Unconfirmed)) if ended.member != user.key() => {
+                    pass_on(ended, user, "may have").await;
+                    false
+                }
+                Err(Error::NotFound(_) | Error::Denied | Error::Refused(Refusal::Unconfirmed)) => false,
                 rings => rings?.iter().any(|rights| rights.get(&ended.member).copied() > ended.right),
             };
             (project, Op::Share { grants: vec![(ended.member, ended.right)] }, is_back)

@@ -1,5 +1,6 @@
 //! `keel project`
 
+mod confirm;
 mod decrypt;
 
 use std::path::PathBuf;
@@ -35,6 +36,7 @@ pub enum Command {
         #[arg(value_parser = project_name)]
         name: String,
     },
+    Confirm(confirm::Confirm),
     Set(settings::Set),
     Rm(removal::Remove),
     Restore(removal::Restore),
@@ -117,6 +119,7 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
         Command::Ls => list(user_ctx, user_ctx.user.projects(user_ctx.recency).await?).await,
         Command::Show { name } => settings::show(user_ctx, name).await,
         Command::Members { name } => share::members(user_ctx, name).await,
+        Command::Confirm(args) => confirm::run(user_ctx, args).await,
         Command::Set(args) => settings::set(user_ctx, args).await,
         Command::Rm(args) => removal::remove(user_ctx, args).await,
         Command::Restore(args) => removal::restore(user_ctx, args).await,

@@ -92,6 +92,12 @@ async fn report(user_ctx: &UserCtx, name: &str, project: ProjectId, recency: Rec
         rows.push(("loss", text));
         losses.push(json!({ "since": since, "time": time }));
     }
+    let may_have_lost = periods.as_ref().is_none_or(|periods| !periods.is_empty());
+    let is_confirmed = !may_have_lost || user_ctx.user.is_confirmed(project, recency).await?;
+    if !is_confirmed {
+        rows.push(("members", format!("shut out until an owner runs `keel project confirm {name}`")));
+    }
+    line.json["confirmed"] = is_confirmed.into();
     line.json["losses"] = periods.map(|_| losses).into();
     line.text = format!("{}\n{}", line.text, show::table(&rows)).trim_end().to_owned();
     line.json["takeovers"] = objects.into();

@@ -245,6 +245,31 @@ impl Read {
         })
     }
 
+    /// Rule W24. The user is a member, so she is shown a proof, and one server's answer ends the read.
+    fn check_suspension(
+        &mut self,
+        ctx: &mut Ctx,
+        answer: Answer,
+        freshness: Option<Freshness>,
+    ) -> Result<Result<Done, Error>, ServerError> {
+        let user = self.session.user();
+        let Some(project) = self.query.guarded_project(&user, ctx.cluster_view.directory()) else {
+            return Err(ServerError::Declined(Declined::Behind(None)));
+        };
+        let (certificate, is_fresh) = self.verify_header(ctx, &answer, freshness)?;
+        let (found, _, past) =
+            certificate.lookup_holding(&Query::IsSuspended(project, user), &answer.proof, &[])?;
+        self.check_range(ctx, &certificate.header)?;
+        if *found != Found::Holds(true) {
+            return Err(Invalid::Malformed("it denies a right that its proof shows").into());
+        }
+        if let Err(loss) = self.check_floors(ctx, &certificate, &past, is_fresh)? {
+            return Ok(Err(loss));
+        }
+        self.session.saw(&certificate, &past);
+        Ok(Err(Error::Refused(keel_proof::Refusal::Unconfirmed)))
+    }
+
     /// The lowest header that a plain read takes.
     fn least(&self) -> reads::Floor {
         let (era, height) = self.highest.as_ref().map(|it| (it.era, it.mark.height)).unwrap_or_default();
@@ -415,6 +440,7 @@ impl Question for Read {
                 self.finish(ctx, answer, slice)
             }
             Reply::Denied { answer, freshness } => self.count_denial(ctx, from, answer, freshness),
+            Reply::Unconfirmed { answer, freshness } => self.check_suspension(ctx, answer, freshness),
             // A header that is later than the floor, and yet lower, suggests that the ring has been put back.
             Reply::Declined(behind @ Declined::Behind(Some(stamp)))
                 if stamp >= self.not_before

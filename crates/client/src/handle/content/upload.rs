@@ -187,10 +187,22 @@ impl User {
     /// from a user without rights.
     async fn denial(&self, key: &Key) -> Error {
         tokio::time::sleep(CHECK_RIGHT_AFTER).await;
-        if self.right(key.project, Recency::Fresh).await.is_ok_and(|right| right < Some(Right::Write)) {
-            return Error::Refused(Refusal::Denied);
+        if let Ok(Some(refusal)) = self.refusal_to_write(key).await {
+            return Error::Refused(refusal);
         }
         std::future::pending().await
+    }
+
+    /// Why the user may not write this file, if a fresh read proves that.
+    async fn refusal_to_write(&self, key: &Key) -> Result<Option<Refusal>, Error> {
+        let right = self.right(key.project, Recency::Fresh).await?;
+        if right < Some(Right::Write) {
+            return Ok(Some(Refusal::Denied));
+        }
+        if right == Some(Right::Write) && !self.is_confirmed_at(key, Recency::Fresh).await?.value {
+            return Ok(Some(Refusal::Unconfirmed));
+        }
+        Ok(None)
     }
 
     /// Stages a local file, and feeds its bytes to `md5`. A file that changes or vanishes meanwhile is an error,
@@ -414,9 +426,8 @@ impl User {
         let Error::NotStored(report) = &error else { return error };
         let said =
             report.servers.iter().any(|said| said.server_error == ServerError::Declined(Declined::NotWriter));
-        if said && self.right(key.project, Recency::Fresh).await.is_ok_and(|right| right < Some(Right::Write))
-        {
-            return Error::Refused(Refusal::Denied);
+        if said && let Ok(Some(refusal)) = self.refusal_to_write(key).await {
+            return Error::Refused(refusal);
         }
         error
     }

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use keel_proof::propagation::Watermarks;
-use keel_proof::{Key, KeyRange, ProjectId};
+use keel_proof::{Key, KeyRange, ProjectId, PublicKey};
 
 use crate::handle::UPDATE_PATIENCE;
+use crate::handle::settings::Grant;
 use crate::private::keyring::Keyring;
-use crate::{Error, Recency, User};
+use crate::{AddedKeys, Error, Recency, User};
 
 /// The ranges of the rings that are known to have this many of a project's keys.
 #[derive(Default)]
@@ -62,6 +63,26 @@ impl User {
         if has_all(&reached) { Ok(header.range.clone()) } else { Err(Error::RingLacksChange(header.ring)) }
     }
 
+    /// Who holds the key, once the first ring has again whatever entries this user or a later ring can give back to it.
+    pub(in crate::handle) async fn holders_with_lost_entries(
+        &self,
+        project: ProjectId,
+    ) -> Result<Vec<PublicKey>, Error> {
+        let (log, _) = self.keyring_to_change(project, &[]).await?;
+        Ok(log.keyring.holders().keys().copied().collect())
+    }
+
+    /// Makes these changes under a new key, even if they remove nobody.
+    pub(in crate::handle) async fn change_key(
+        &self,
+        project: ProjectId,
+        mut grants: Vec<Grant>,
+    ) -> Result<(), Error> {
+        // Any removal changes the key, and nobody can hold this one.
+        grants.push((PublicKey([0; 32]), None));
+        self.change_holders(project, &grants, Some(AddedKeys::Keep)).await?.saved().map(drop)
+    }
+
     /// Extends the remembered keyring by the entries that only later rings have, ring by ring, until it `is_enough`.
     pub(super) async fn read_copies(
         &self,
@@ -75,11 +96,11 @@ impl User {
             let (mut position, mut has_more) = (keyring.end(), true);
             while has_more {
                 let page = self.keyring_page(&key, position, recency).await?;
-                for entry in &page.value.0 {
+                for entry in &page.entries {
                     keyring.apply(&verifier, position, entry);
                     position += 1;
                 }
-                (has_more, next) = (page.value.1, page.next_part(project));
+                (has_more, next) = (page.has_more, page.next_part(project));
             }
             self.learn_keyring(&keyring.into(), None);
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use keel_proof::{Blob, Era, Found, Key, KeyRange, ProjectId, Query, Time};
+use keel_proof::{Blob, Era, Found, Key, KeyRange, ProjectId, Query, Refusal, Time};
 use parking_lot::Mutex;
 
 use super::copies::Copies;
@@ -45,8 +45,6 @@ pub(super) struct Cached {
     reading: Turns,
     pub reviews: Reviews,
     pub copies: Mutex<Copies>,
-    /// The era of a split project's first ring, and the last era in which the other rings' copies were compared with it.
-    eras: Mutex<(Era, Era)>,
 }
 
 pub(super) type Opened = Result<Arc<Keys>, PrivacyError>;
@@ -58,8 +56,17 @@ pub(super) struct Log {
     pub length: u64,
     /// The era of the project's first ring.
     pub era: Era,
+    /// ⚠ Rule W24. If not, a recovery may have lost a change of key that this user never saw, so the log gives no lease.
+    are_members_confirmed: bool,
     range: KeyRange,
     as_of: Time,
+}
+
+/// Some entries of a keyring's log.
+pub(super) struct Page {
+    pub entries: Vec<Blob>,
+    pub has_more: bool,
+    are_members_confirmed: bool,
 }
 
 /// Whether `stamp` is no more than `age` before `time`. One in the future is not, since the clock has been set back.
@@ -95,27 +102,9 @@ impl User {
             // If this fails, the first save after the lease has ended tries again, and reports the error.
             cached.reading.take_if_free(Box::pin(async move { _ = user.renew_lease(project).await }));
         }
-        let (era, compared) = *cached.eras.lock();
-        if era > compared {
-            Box::pin(self.past_losses().require_no_lost_key(project)).await?;
-            cached.eras.lock().1 = era;
-        }
         let keys = self.known_keys(project)?;
         self.require_accepted(project)?;
         Ok(Arc::clone(keys.current()))
-    }
-
-    /// ⚠ Fails if a later ring has a change of key that a recovery has taken from the first. This user may never have seen it.
-    async fn require_no_lost_key(&self, project: ProjectId) -> Result<(), Error> {
-        // A lost entry that changed no key must not be remembered, or it would stop her saves too.
-        let apart = Self { private: Arc::default(), ..self.clone() };
-        apart.learn_keyring(&self.known_keyring(project), None);
-        apart.read_copies(project, Recency::NEVER_BACKWARD, |_| false).await?;
-        if apart.known_keyring(project).has_newer_key_than(&self.known_keyring(project)) {
-            apart.read_keyring(project, Recency::Fresh).await?;
-            self.read_keyring(project, Recency::NEVER_BACKWARD).await?;
-        }
-        Ok(())
     }
 
     /// The user's keys, including this generation if the project has it. The outer error means that the keyring
@@ -188,8 +177,8 @@ impl User {
         self.learn_keyring(&log.keyring, None);
         let cached = self.cached(project);
         cached.copies.lock().note(log.keyring.generations(), &log.range);
-        if log.range.end.project == project {
-            cached.eras.lock().0 = log.era;
+        if !log.are_members_confirmed {
+            return Ok(log);
         }
         let mut confirmed = cached.confirmed.lock();
         // An earlier confirmation that lies in the future is from before the clock was set back.
@@ -207,7 +196,7 @@ impl User {
         let (mut position, verifier) = (keyring.position(), self.verifier());
         let (mut recency, mut first_stamp) = (recency, None);
         loop {
-            let ((entries, has_more), provenance) =
+            let (Page { entries, has_more, are_members_confirmed }, provenance) =
                 self.keyring_page(&Key::new(project, ""), position, recency).await?.split();
             if first_stamp.is_none() && !keyring.ends_with(entries.first()) {
                 return Err(PrivacyError::KeyringRolledBack.into());
@@ -222,25 +211,32 @@ impl User {
             if !has_more {
                 let (era, range) =
                     (provenance.certificate.header.era, provenance.certificate.header.range.clone());
-                return Ok(Log { keyring: keyring.into(), length: position, era, range, as_of });
+                return Ok(Log {
+                    keyring: keyring.into(),
+                    length: position,
+                    era,
+                    are_members_confirmed,
+                    range,
+                    as_of,
+                });
             }
             recency = Recency::NEVER_BACKWARD;
         }
     }
 
-    /// The entries from this position on in the key's ring, and whether it has more.
+    /// The entries from this position on in the key's ring.
     pub(super) async fn keyring_page(
         &self,
         key: &Key,
         from: u64,
         recency: Recency,
-    ) -> Result<Certified<(Vec<Blob>, bool)>, Error> {
+    ) -> Result<Certified<Page>, Error> {
         let (reading, provenance) =
             self.ask(key, Query::Keyring { key: key.clone(), from }, None, recency).await?;
-        let Found::Keyring { entries, has_more } = reading.found else {
+        let Found::Keyring { entries, has_more, are_members_confirmed } = reading.found else {
             unreachable!("a keyring was looked up")
         };
-        Ok(provenance.with((entries, has_more)))
+        Ok(provenance.with(Page { entries, has_more, are_members_confirmed }))
     }
 
     /// Remembers a verified keyring. The first use of a private project also pins its name to its id.
@@ -276,18 +272,20 @@ impl User {
 
     async fn confirm_keyring(&self, project: ProjectId) -> Result<(), Error> {
         let nearby = self.with_patience(NEARBY_PATIENCE);
-        if nearby.read_keyring(project, Recency::Within(NEARBY_AGE)).await.is_ok()
+        if nearby
+            .read_keyring(project, Recency::Within(NEARBY_AGE))
+            .await
+            .is_ok_and(|log| log.are_members_confirmed)
             && self.known_keys(project).is_ok()
         {
             return Ok(());
         }
         let patient = self.with_patience(self.patience.unwrap_or(UPDATE_PATIENCE));
-        match patient.read_keyring(project, Recency::Fresh).await {
-            Err(Error::Rewound { .. }) => {
-                patient.past_losses().read_keyring(project, Recency::Fresh).await.map(drop)
-            }
-            read => read.map(drop),
-        }
+        let log = match patient.read_keyring(project, Recency::Fresh).await {
+            Err(Error::Rewound { .. }) => patient.past_losses().read_keyring(project, Recency::Fresh).await,
+            read => read,
+        }?;
+        if log.are_members_confirmed { Ok(()) } else { Err(Error::Refused(Refusal::Unconfirmed)) }
     }
 
     pub(super) fn cached(&self, project: ProjectId) -> Arc<Cached> {

@@ -171,6 +171,7 @@ impl User {
         let shown = match self.read_keyring_from(empty, Recency::Fresh).await {
             Ok(shown) if !shown.keyring.has_each_key_of(&known) => shown,
             Err(error) if error.class() == Class::Unavailable => return Err(error),
+            Err(error @ Error::Refused(Refusal::Unconfirmed)) => return Err(error),
             _ => return Ok(()),
         };
         let returned = Vec::from_iter(known.removals_missing_from(&shown.keyring, self.key()));

@@ -190,6 +190,7 @@ kinds! {
         Answer { answer, freshness, slice },
         Vote { view, header, batch_signature, proof },
         Denied { answer, freshness },
+        Unconfirmed { answer, freshness },
         Slice(slice),
         HeldChunks { held, lacking },
         Receipt(receipt),

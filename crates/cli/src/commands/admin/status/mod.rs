@@ -60,6 +60,7 @@ async fn look(args: &Args, options: &Options) -> Result<(AdminCtx, Status, bool)
     let watched = operator.watch(&first, &Vec::from_iter(first.rings.keys().copied()), &[]).await;
     let status = Status::of(operator, &watched, &operator.holdings(&servers).await, args.full);
     let status = status.with_lost_rings(operator, &watched.survey).await;
+    let status = status.with_unconfirmed(operator, &watched.survey).await;
     let status = status.with_propagation(operator, &watched).await.with_balancing(operator).await;
     Ok((admin_ctx, status, watched.survey.is_checking()))
 }

@@ -1,0 +1,60 @@
+//! `keel project confirm`
+
+use anyhow::{Context, Result};
+use keel_client::{MemberList, Recency};
+use serde_json::json;
+
+use crate::commands::user::address::project_name;
+use crate::commands::user::consent::{Consent, Script};
+use crate::commands::user::exit::note;
+use crate::commands::user::show::Line;
+use crate::commands::user::user_ctx::UserCtx;
+
+/// Open a project that you own to its members again, after a recovery that may have lost changes to them.
+///
+/// It shows the members and asks. A private project gets a new key. If someone should not be on the list, answer no and run
+/// `keel unshare` first.
+#[derive(clap::Args)]
+pub struct Confirm {
+    #[arg(value_parser = project_name)]
+    name: String,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+pub async fn run(user_ctx: &UserCtx, Confirm { name, consent }: &Confirm) -> Result<()> {
+    let (user, project) = (&user_ctx.user, user_ctx.project(name).await?.id);
+    if user.is_confirmed(project, Recency::Fresh).await? {
+        let text = format!("keel://{name} is open to its members, so there is nothing to confirm");
+        return user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "unchanged" }) }]);
+    }
+    let list =
+        user.members_to_confirm(project).await.context("only an owner can confirm a project's members")?;
+    if !user_ctx.json {
+        show(&list);
+    }
+    let what = format!(
+        "this opens keel://{name} to these members. A recovery may have lost its last changes, so the list may have someone \
+         who was removed, and a lost snapshot's name can be used again. Ask its other owners, or have them run \
+         `keel accept-loss` first"
+    );
+    consent.ask(user_ctx, &what, Script::IsRefused)?;
+    user.confirm_members(&list).await?;
+    let new_key = if project.is_private() { ", under a new key" } else { "" };
+    let members = list.members.iter().map(|(who, right)| {
+        json!({ "user": who.key.to_string(), "name": who.name(), "right": format!("{right:?}").to_lowercase() })
+    });
+    user_ctx.show([Line {
+        text: format!("keel://{name} is open to its members again{new_key}"),
+        json: json!({ "name": name, "outcome": "confirmed", "members": Vec::from_iter(members) }),
+    }])
+}
+
+fn show(list: &MemberList) {
+    for (who, right) in &list.members {
+        note!("{}  {:<5}  {who}", who.key, format!("{right:?}").to_lowercase());
+    }
+    for who in &list.dropped {
+        note!("{}  none   {who}  (revoked, or a member in some of its rings only)", who.key);
+    }
+}
