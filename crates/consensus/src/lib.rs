@@ -49,4 +49,4 @@ pub use ctx::OFFLOAD_WEIGHT;
 pub use host::{Consensus, LOG_CHECK};
 pub use replica::SILENCE;
 pub use wal::checkpoint::UNSTORED_UPDATES;
-pub use wal::record::{can_read_log, first_record, keys_in, unknown_ring_in_log};
+pub use wal::record::{can_read_log, first_record, keys_in, log_after_voting, unknown_ring_in_log};

@@ -4,6 +4,7 @@
 //! says what will happen, the [`cluster`] runs the servers and their faults, `wan` emulates the network between
 //! the sites, and the `load` writes the history that [`check`] and [`report`] read.
 
+pub mod aged;
 pub mod check;
 pub mod cluster;
 pub mod commands;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anstream::eprintln;
 use clap::Parser;
 use keel_lab::commands::{audit, large, run, up};
-use keel_lab::{check, cluster, report};
+use keel_lab::{aged, check, cluster, report};
 
 /// The same allocator as in `keel`, so that the lab's servers perform like those that ship.
 #[global_allocator]
@@ -27,6 +27,9 @@ enum Command {
     Report(report::Args),
     /// Start a run's servers again, as after a power cut, and read back every version that was saved.
     Audit(audit::Args),
+    /// Build a project of millions of files offline, or load one.
+    #[command(subcommand)]
+    Aged(aged::Command),
     /// One server, which the commands above start. The name only serves to identify it in a list of processes.
     #[command(hide = true)]
     Serve { name: String },
@@ -41,6 +44,7 @@ fn main() -> ExitCode {
         Command::Check(args) => check::command(&args).map(succeeded),
         Command::Report(args) => report::command(&args).map(succeeded),
         Command::Audit(args) => audit::command(&args).map(succeeded),
+        Command::Aged(command) => aged::command(&command).map(succeeded),
         Command::Serve { .. } => cluster::serve::command().map(succeeded),
     };
     result.unwrap_or_else(|error| {

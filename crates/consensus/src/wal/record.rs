@@ -117,6 +117,20 @@ pub fn keys_in(record: &[u8]) -> Vec<SecretKey> {
     borsh::from_slice::<Seeds>(seeds).map(|seeds| seeds.keys()).unwrap_or_default()
 }
 
+/// For the lab, which builds states offline: this log, if all its votes in one ring were those for the lock's header.
+pub fn log_after_voting(records: &[Blob], lock: &Arc<QuorumCert>) -> Vec<Blob> {
+    let QuorumCert { view, ref header, .. } = **lock;
+    let stays = |record: &&Blob| match borsh::from_slice(record) {
+        Ok(Record::Replica(ring, it)) => ring != header.ring || matches!(it, ReplicaRecord::EpochChange(_)),
+        _ => true,
+    };
+    let (tip, prepared) = (Some(header.into()), Some(lock.position()));
+    let vote_state = VoteState { epoch: header.epoch, view, tip, prepared, fenced: false };
+    let votes = [ReplicaRecord::QuorumCert(Arc::clone(lock)), ReplicaRecord::VoteState(vote_state)];
+    let votes = votes.map(|record| encode(&Record::Replica(header.ring, record)).into());
+    records.iter().filter(stays).cloned().chain(votes).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use keel_proof::{Epoch, Hash, Position, View};
