@@ -3,7 +3,7 @@
 use std::{fmt, io};
 
 use keel_client::{Class, Error as Cause, Ticket};
-use keel_proof::{Invalid, Refusal, Version, VersionNumber};
+use keel_proof::{Invalid, PublicKey, Refusal, Version, VersionNumber};
 
 use crate::Address;
 
@@ -24,11 +24,13 @@ struct Details {
     culprit: Option<Culprit>,
 }
 
-/// The file or folder that a conflict is with.
+/// The file, folder or user that an error is about.
 #[derive(Debug)]
 enum Culprit {
     InTheWay(String),
     Changed(String, Version),
+    /// The key that the catalog has for a name which a private project will not go by.
+    Claimed(PublicKey),
 }
 
 /// Says what an error is about, as in "keel://demo/a: there is no such file".
@@ -120,6 +122,11 @@ impl Error {
         if let Some(Culprit::Changed(path, version)) = &self.0.culprit { Some((path, version)) } else { None }
     }
 
+    /// If a private project was to be shared by name, the key that the servers have for that name.
+    pub fn claimed_key(&self) -> Option<PublicKey> {
+        if let Some(Culprit::Claimed(key)) = self.0.culprit { Some(key) } else { None }
+    }
+
     /// If a condition on a version did not hold, the number of the latest.
     pub fn latest(&self) -> Option<VersionNumber> {
         match (&self.0.cause, &self.0.culprit) {
@@ -160,6 +167,13 @@ impl Error {
     pub(crate) fn changed_since_shown(file: Address, version: &Version) -> Self {
         let words = format!("{file} was saved after its folder was shown, so nothing was changed");
         Self::conflict_with(Culprit::Changed(file.path, version.clone())).saying(words)
+    }
+
+    pub(crate) fn needs_a_key(claimed: PublicKey) -> Self {
+        let mut error =
+            Self::invalid("share a private project by the key that your colleague's `keel whoami` shows");
+        error.0.culprit = Some(Culprit::Claimed(claimed));
+        error
     }
 
     fn conflict_with(culprit: Culprit) -> Self {

@@ -12,7 +12,7 @@ use keel_client::{Certified, LeftBehind, Profile, Recency, split_name};
 
 use crate::raw::{Handle, Settings, directory_with_site};
 use crate::{Project, Result};
-pub use cluster::Catalog;
+pub use cluster::{Catalog, NewProject};
 pub use removal::{Choice, ProjectRemoval, Restored};
 
 /// `keel run` sets this environment variable. A program that finds it may use [`Freshness::SinceOpen`].
@@ -164,8 +164,7 @@ impl Keel {
 
     /// The names of all projects, whether or not the user may read them.
     pub async fn projects(&self) -> Result<Vec<String>> {
-        let projects = self.0.remembering(self.0.user.projects(self.0.recency)).await?;
-        Ok(projects.into_iter().map(|project| project.name).collect())
+        Ok(self.records().await?.into_iter().map(|project| project.name).collect())
     }
 
     /// Whether a file that begins with these bytes holds one of Keel's secret keys. Give the first 100, or all.

@@ -43,6 +43,7 @@ mod live;
 mod next_files;
 mod pages;
 pub mod plan;
+mod private;
 mod project;
 pub mod raw;
 mod read_ahead;
@@ -58,13 +59,16 @@ pub use changes::{Changes, Since};
 pub use entry::{Entry, Target};
 pub use error::{Error, ErrorKind, Result};
 pub use groups::{Group, Invited, Removed};
-pub use handle::{Catalog, Choice, Freshness, JOB_VARIABLE, Keel, Options, ProjectRemoval, Restored};
-pub use keel_client::{Access, Fingerprint, Identity, IdentityKind, Role};
+pub use handle::{
+    Catalog, Choice, Freshness, JOB_VARIABLE, Keel, NewProject, Options, ProjectRemoval, Restored,
+};
+pub use keel_client::{Access, AddedKeys, Fingerprint, Identity, IdentityKind, KeyHolders, Role};
 pub use keel_client::{Attributes, Certified, DeletedFile, Kind, Ticket, Timestamp, printable};
 pub use keel_client::{Changed, ClosedProject, ListedSnapshot, TakenSnapshot};
 pub use keel_proof::{Certificate, Condition, Metadata, Version, VersionNumber};
 pub use listing::Listing;
 pub use pages::{Pages, Scan, Window};
+pub use private::RecoveryKey;
 pub use project::sharing::Grant;
 pub use project::{Project, exact};
 pub use reader::Reader;

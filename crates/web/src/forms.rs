@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Form;
 use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Redirect, Response};
-use keel::plan::{Consent, Restore};
+use keel::plan::{Consent, Intent, Restore};
 use keel::{Condition, ErrorKind, Shown, VersionNumber};
 use keel_proof::Right;
 use serde::Deserialize;
@@ -125,15 +125,15 @@ async fn unless_repeated(
 pub async fn share(target: Target, Form(form): Form<Grant>) -> Result<Response> {
     let who = form.who.trim();
     let right = form.right.right();
-    let grant = match target.project.plan_grant(who, right).await {
-        Err(error) if target.project.is_private() => return Err(error.into()),
+    let grant = match target.project.plan_grant(who, right, Intent::Unknowing).await {
+        Err(error) if error.claimed_key().is_some() => return Err(error.into()),
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Invalid) => {
             let page = pages::people_after_a_slip(&target, who, right, &error).await?;
             return Ok((Failure::status_of(&error), page).into_response());
         }
         grant => grant?,
     };
-    if grant.lowers() && form.had != Some(pages::form_word(grant.had)) {
+    if grant.lowers() && form.had != Some(pages::form_word(grant.had())) {
         return Ok(pages::lower_right(&target, &grant).await.into_response());
     }
     grant.run(Consent::Given).await?;

@@ -170,3 +170,22 @@ fn no_command_erases_a_file_that_it_does_not_name_without_a_yes() {
     shell.script("keel cp -r same keel://p/d; keel cp -r d keel://p/d --yes; keel rm -r keel://p/d --yes");
     assert_eq!(shell.run("ls keel://p"), "README\n");
 }
+
+#[test]
+fn a_share_that_names_no_right_asks_before_it_lowers_one() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let me = shell.json("whoami", "key")[0].as_str().unwrap().to_owned();
+    let other = shell.run("admin keygen other.key").trim().to_owned();
+    shell.run("project create paper");
+    assert_eq!(told(&shell, &format!("share paper {other}")), "");
+    shell.run(&format!("share paper {other} --right write"));
+    assert!(told(&shell, &format!("share paper {other}")).contains("this lowers it to read"));
+
+    shell.run(&format!("share paper {other} --right owner"));
+    shell.script(&format!("echo n | script -qec '{KEEL} share paper {me}' said > /dev/null || true"));
+    assert!(String::from_utf8(shell.read("said").unwrap()).unwrap().contains("to read. Go ahead? [y/N]"));
+    assert_eq!(shell.json("project members paper", "right"), ["own", "own"]);
+    assert_eq!(told(&shell, &format!("share paper {me} --right write")), "");
+    assert_eq!(shell.json("project members paper", "right"), ["own", "write"]);
+}

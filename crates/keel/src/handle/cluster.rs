@@ -4,14 +4,31 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use keel_client::{Certified, Error as Cause, Identity, Recency};
 use keel_proof::{Committee, Condition, Directory, Ledger, PublicKey, Refusal, Right, SiteId, catalog};
 
 use super::Keel;
+use crate::error::About;
 use crate::{Error, Project, Result};
 
 /// How long an overview waits for each answer, so that one ring that is down does not hold it up.
 const OVERVIEW_PATIENCE: Duration = Duration::from_secs(3);
+
+const LOOKUPS_AT_ONCE: usize = 1024;
+
+/// What [`Keel::found_project`] makes.
+#[derive(Clone, Copy, Debug)]
+pub struct NewProject<'a> {
+    /// Its name.
+    pub name: &'a str,
+    /// The site at which saves are quickest.
+    pub home: SiteId,
+    /// How many faulty servers it survives.
+    pub faults: u8,
+    /// Whether its files are encrypted. Give it a [recovery key](Project::new_recovery_key) then.
+    pub is_private: bool,
+}
 
 /// The result of [`Keel::catalog`].
 #[non_exhaustive]
@@ -49,6 +66,14 @@ impl Keel {
         (meter.sent(), meter.received())
     }
 
+    /// The directory, read again if it has no site of this name, since that may have joined lately.
+    pub async fn directory_with_site(&self, name: &str) -> Result<Arc<Directory>> {
+        if self.directory().site_named(name).is_none() {
+            self.0.user.client().refresh_layout().await?;
+        }
+        Ok(self.directory())
+    }
+
     /// Whose these keys are. It has an entry for each, even if the catalog does not answer soon.
     pub async fn identities(&self, keys: Vec<PublicKey>) -> BTreeMap<PublicKey, Identity> {
         self.0.user.identities(keys).await
@@ -59,7 +84,32 @@ impl Keel {
         Ok(self.0.user.with_patience(OVERVIEW_PATIENCE).enrolment(self.0.recency).await?)
     }
 
-    /// All projects, whether or not the user may read them.
+    /// The records of all projects, by name.
+    pub async fn records(&self) -> Result<Vec<catalog::Project>> {
+        Ok(self.0.remembering(self.0.user.projects(self.0.recency)).await?)
+    }
+
+    /// The projects in which the user has a right, and the errors of those that could not be asked. Only a project's ring
+    /// knows, so each is asked.
+    pub async fn readable(&self) -> Result<(Vec<catalog::Project>, Vec<(String, Error)>)> {
+        let ask = |project: catalog::Project| async move {
+            (self.0.user.right(project.id, self.0.recency).await, project)
+        };
+        let answers = stream::iter(self.records().await?).map(ask).buffered(LOOKUPS_AT_ONCE);
+        let mut readable = Vec::new();
+        let mut unknown = Vec::new();
+        for (right, project) in answers.collect::<Vec<_>>().await {
+            match right {
+                Ok(Some(_)) => readable.push(project),
+                // A project that has taken the name of the user's private one is not theirs.
+                Ok(None) | Err(Cause::Privacy(_)) => {}
+                Err(error) => unknown.push((project.name, error.into())),
+            }
+        }
+        Ok((readable, unknown))
+    }
+
+    /// As [`Self::records`], for an overview that must not wait for the catalog's quorum.
     pub async fn catalog(&self) -> Result<Catalog> {
         let user = &self.0.user;
         let list = async {
@@ -88,35 +138,49 @@ impl Keel {
         self.0.remembering(read).await
     }
 
+    /// Whether a new project of this name is private unless its creator says otherwise.
+    pub async fn is_private_by_default(&self, name: &str) -> Result<bool> {
+        Ok(self.0.user.is_private_by_default(name).await?)
+    }
+
     /// Creates a project that the user owns, or goes on with a creation of hers that was cut short. If it would be private,
-    /// it is [denied](crate::ErrorKind::Denied), since only `keel project create` can hand over a recovery key.
+    /// it is [denied](crate::ErrorKind::Denied), since it would have no recovery key.
     pub async fn create_project(&self, name: &str, home: SiteId) -> Result<Project> {
-        let user = &self.0.user;
-        let create = async {
-            let claimed = user.client().look_up_project(name, Recency::Fresh).await?;
-            if let Some(project) = &claimed {
-                // With no right, the name is another's, or the user's own creation was cut short and goes on.
-                if user.right(project.id, Recency::Fresh).await?.is_some() {
-                    return Err(Error::from(Cause::NameTaken(name.into()))
-                        .saying("you already have a project of this name"));
-                }
-            } else if let Some(advice) = self.0.why_only_the_command_creates(name).await? {
-                return Err(Error::from(Cause::Refused(Refusal::Denied)).saying(advice));
+        let claimed = self.0.user.client().look_up_project(name, Recency::Fresh).await?;
+        if let Some(project) = &claimed {
+            // With no right, the name is another's, or the user's own creation was cut short and goes on.
+            if self.0.user.right(project.id, Recency::Fresh).await?.is_some() {
+                return Err(Error::from(Cause::NameTaken(name.into()))
+                    .saying("you already have a project of this name"));
             }
-            let faults = self.directory().usual_faults(home);
-            let is_private = claimed.is_some_and(|project| project.id.is_private());
-            match user.create_project_once(name, home, faults, is_private, None, Condition::Absent).await {
+        } else if let Some(advice) = self.0.why_only_the_command_creates(name).await? {
+            return Err(Error::from(Cause::Refused(Refusal::Denied)).saying(advice));
+        }
+        let faults = self.directory().usual_faults(home);
+        let is_private = claimed.is_some_and(|project| project.id.is_private());
+        Ok(self.found_project(NewProject { name, home, faults, is_private }).await?.0)
+    }
+
+    /// Creates just this project, unless the user has done so already. Returns it, with its record.
+    pub async fn found_project(&self, wanted: NewProject<'_>) -> Result<(Project, catalog::Project)> {
+        let NewProject { name, home, faults, is_private } = wanted;
+        let create = async {
+            match self
+                .0
+                .user
+                .create_project_once(name, home, faults, is_private, None, Condition::Absent)
+                .await
+            {
                 Err(denied @ Cause::Refused(Refusal::Denied)) => {
-                    Err(Error::from(denied)
-                        .saying("only users whom the administrators enrolled create projects"))
+                    Err(denied).about("only users whom the administrators enrolled create projects")
                 }
                 created => Ok(created?),
             }
         };
-        let created = self.0.updating(create).await?;
+        let record = self.0.updating(Box::pin(create)).await?;
         let mut handle = self.0.clone();
-        handle.user = handle.user.by_name(&created);
-        handle.reader = handle.reader.by_name(&created);
-        Ok(Project::new(handle, created.id, &created.name))
+        handle.user = handle.user.by_name(&record);
+        handle.reader = handle.reader.by_name(&record);
+        Ok((Project::new(handle, record.id, &record.name), record))
     }
 }

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Access, Certified, Error as Cause, Fingerprint, IdentityKind, Recency};
+use keel_client::{Access, AddedKeys, Certified, Error as Cause, Identity, IdentityKind, Recency};
+use keel_client::{printable, tidy_name};
 use keel_proof::{Outcome, PublicKey, Refusal, Right, Takeover};
 
-use crate::plan::Consent;
+use crate::error::About;
+use crate::plan::{Consent, Intent};
 use crate::{Error, Project, Result};
 
 const LOOKUPS_AT_ONCE: usize = 64;
@@ -15,12 +17,17 @@ const LOOKUPS_AT_ONCE: usize = 64;
 #[must_use = "nothing changes without `run`"]
 pub struct Grant {
     project: Project,
+    /// As the user gave it.
+    who: String,
+    /// Everyone's own right, if that was read.
+    rights: BTreeMap<PublicKey, Right>,
     /// Whose right it is.
     pub key: PublicKey,
-    /// Their own right now, apart from what a group gives them.
-    pub had: Option<Right>,
     /// Their new right.
     pub right: Option<Right>,
+    /// When a right is taken away, what becomes of the keys that they brought into a private project. It must be set if
+    /// there are any.
+    pub added_keys: Option<AddedKeys>,
 }
 
 impl Project {
@@ -32,14 +39,6 @@ impl Project {
     /// Each time that the administrators gave the project an owner, oldest first.
     pub async fn takeovers(&self) -> Result<Vec<Takeover>> {
         Ok(self.keel.remembering(self.keel.user.takeovers(self.id(), self.keel.recency)).await?)
-    }
-
-    /// What a new member of a private project needs for `keel project accept`.
-    pub async fn fingerprint(&self) -> Result<Option<Fingerprint>> {
-        if !self.is_private() {
-            return Ok(None);
-        }
-        Ok(self.keel.remembering(self.keel.user.key_holders(self.id())).await?.fingerprint)
     }
 
     /// The rights that a group gives to these [members](Self::members), or to one `other` key, beyond their own.
@@ -65,41 +64,123 @@ impl Project {
     }
 
     /// Plans to set the own right of `who`: an enrolled user's name, a key, or `@` and a group's name. `None` takes it away.
-    pub async fn plan_grant(&self, who: &str, right: Option<Right>) -> Result<Grant> {
+    ///
+    /// Their present right is read too, unless the new one was [named](Intent::Named) by someone who means it.
+    pub async fn plan_grant(&self, who: &str, right: Option<Right>, intent: Intent) -> Result<Grant> {
         let project = self.to_change("")?;
-        // Whoever controls the catalog could put their own key under a colleague's name.
-        if self.is_private() && who.parse::<PublicKey>().is_err() {
-            let why = "share a private project by the key that your colleague's `keel whoami` shows";
-            return Err(Error::invalid(why));
+        if who.starts_with('@') && right == Some(Right::Own) {
+            return Err(Error::invalid("a group may read or write, but only a person may be an owner"));
+        }
+        if who.starts_with('@') && self.is_private() {
+            return Err(Error::invalid(
+                "a private project cannot be shared with a group, whose manager could add any reader; share it with each person",
+            ));
         }
         let user = &self.keel.user;
-        let look = async { tokio::try_join!(user.key_named(who), user.rights_in_first_ring(self.id())) };
-        let (key, rights) = self.keel.remembering(look).await?;
-        Ok(Grant { project, key, had: rights.get(&key).copied(), right })
+        let rights = async {
+            if right.is_some() && intent == Intent::Named {
+                return Ok(BTreeMap::new());
+            }
+            match user.rights_in_first_ring(self.id()).await {
+                Err(Cause::Denied) => Err(Cause::Refused(Refusal::Denied)),
+                rights => rights,
+            }
+        };
+        let (key, rights) =
+            self.keel.remembering(async { tokio::try_join!(user.key_named(who), rights) }).await?;
+        // Whoever controls the catalog could put their own key under a colleague's name.
+        if self.is_private() && who.parse() != Ok(key) {
+            return Err(Error::needs_a_key(key));
+        }
+        Ok(Grant { project, who: who.into(), rights, key, right, added_keys: None })
     }
 }
 
 impl Grant {
-    /// Whether it takes anything away. It then needs consent, since an owner cannot undo that for herself.
-    pub fn lowers(&self) -> bool {
-        self.right < self.had
+    /// Their own right now, apart from what a group gives them. It is `None` too if it was not read.
+    pub fn had(&self) -> Option<Right> {
+        self.rights.get(&self.key).copied()
     }
 
-    /// Makes the change in all the project's rings.
+    /// Whether it takes anything away. It then needs consent, since an owner cannot undo that for herself.
+    pub fn lowers(&self) -> bool {
+        self.right < self.had()
+    }
+
+    /// Makes the change in all the project's rings. To take away a right that nobody had fails if a member's name is
+    /// so like this one that she was probably meant.
     pub async fn run(&self, consent: Consent) -> Result<Certified<Outcome>> {
         if self.lowers() && consent == Consent::Withheld {
             return Err(Error::invalid("to lower a right needs consent, so nothing was changed"));
         }
-        let keel = &self.project.keel;
-        let share = async {
-            let outcome = keel.user.share(self.project.id(), vec![(self.key, self.right)]).await?;
-            match outcome.saved() {
-                Err(Cause::Refused(Refusal::Invalid)) => Err(Error::invalid(
-                    "a project must keep an owner, a group cannot be one, and a key must not be revoked",
-                )),
-                saved => Ok(saved.map(|_| outcome)?),
+        let user = &self.project.keel.user;
+        let id = self.project.id();
+        let change = async {
+            let outcome = match self.right {
+                Some(right) => user.share(id, vec![(self.key, Some(right))]).await,
+                None => user.unshare(id, self.key, self.added_keys).await,
+            };
+            let outcome = outcome.and_then(|outcome| outcome.saved().map(|_| outcome));
+            let outcome = outcome.map_err(|error| self.explain(error))?;
+            if self.right.is_none() && self.had().is_none() {
+                self.refuse_mistaken_removal().await?;
             }
+            Ok(outcome)
         };
-        keel.updating(share).await
+        self.project.keel.updating(Box::pin(change)).await
+    }
+
+    /// After the change, the greater right that a group still gives them, if one does.
+    pub async fn right_through_a_group(&self) -> Result<Option<Right>> {
+        if self.project.is_private() {
+            return Ok(None);
+        }
+        let right =
+            self.project.keel.user.right_of(self.key, self.project.id(), Recency::NEVER_BACKWARD).await;
+        let unknown =
+            "the change is made, but a group may give that user a greater right; run this again to see";
+        Ok(right.about(unknown)?.filter(|kept| Some(*kept) > self.right))
+    }
+
+    /// Whoever a manager invites is enrolled as `NAME@GROUP`, and an owner may know her as `NAME`.
+    async fn refuse_mistaken_removal(&self) -> Result<()> {
+        if self.who.contains('@') || self.who.parse::<PublicKey>().is_ok() {
+            return Ok(());
+        }
+        let user = &self.project.keel.user;
+        let mut people = user.identities(Vec::from_iter(self.rights.keys().copied())).await;
+        for group in people.clone().into_values() {
+            if matches!(group.kind, IdentityKind::Group { .. }) {
+                let members = user.memberships(Some(group.key), Recency::Fresh).await?;
+                let keys = Vec::from_iter(members.iter().filter(|it| it.is_member).map(|it| it.user));
+                people.extend(user.identities(keys).await);
+            }
+        }
+        let prefix = format!("{}@", tidy_name(&self.who));
+        match people.values().filter_map(Identity::name).find(|name| name.starts_with(&prefix)) {
+            Some(meant) => Err(Error::not_found(format!(
+                "{} had no right to take away in keel://{}; if you mean {}, give that name",
+                printable(&self.who),
+                self.project.name(),
+                printable(&meant)
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// A request that carries a wrapped key gives that key to the servers, even if the ring then refuses it.
+    fn explain(&self, cause: Cause) -> Error {
+        let was_sent = matches!(cause, Cause::Unfinished(_) | Cause::Expired | Cause::Refused(_));
+        let is_invalid = matches!(cause, Cause::Refused(Refusal::Invalid));
+        let mut error = Error::from(cause);
+        if is_invalid {
+            error = error.about("a project must keep an owner, and a key must be sound and not revoked");
+        }
+        if was_sent && self.project.is_private() && self.right.is_some() {
+            error = error.about(
+                "a server could still pass that user the project's key, until `keel unshare` changes it",
+            );
+        }
+        error
     }
 }

@@ -42,7 +42,7 @@ pub async fn people_after_a_slip(
 /// The question that comes before a right is lowered.
 pub async fn lower_right(target: &Target, grant: &Grant) -> Markup {
     let people = People::of(target.keel(), vec![grant.key]).await;
-    let [had, right] = [grant.had, grant.right].map(|right| right.map_or("None", parts::right));
+    let [had, right] = [grant.had(), grant.right].map(|right| right.map_or("None", parts::right));
     let main = html! {
         form.card method="post" action=(target.links().share()) {
             h2 { "Lower the access of " (people.show(&grant.key)) " from " (had) " to " (right) "?" }
@@ -51,7 +51,7 @@ pub async fn lower_right(target: &Target, grant: &Grant) -> Markup {
             }
             input type="hidden" name="who" value=(grant.key);
             input type="hidden" name="right" value=(form_word(grant.right));
-            input type="hidden" name="had" value=(form_word(grant.had));
+            input type="hidden" name="had" value=(form_word(grant.had()));
             div.tools {
                 button.primary { "Lower the access" }
                 a.button href=(target.links().people()) { "Keep it" }
@@ -74,7 +74,8 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
     let is_owner = right == Some(Right::Own);
     let is_private = project.is_private();
     let recovery_keys = members.iter().filter(|member| member.role == Some(Role::Recovery)).count();
-    let fingerprint = if is_owner { project.fingerprint().await? } else { None };
+    let fingerprint =
+        if is_owner && is_private { project.fresh().key_holders().await?.fingerprint } else { None };
 
     let by_group = project.rights_through_groups(&members, changed).await?;
     let kept = changed.and_then(|key| by_group.get_key_value(&key));

@@ -1,15 +1,12 @@
 //! What only private projects have: `keel project accept`, `forget`, `recovery-key` and `recover`, and their part
 //! in `create`, `show`, `share` and `unshare`.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
-use keel_client::{Access, Error, Fingerprint, KeyHolders, PrivacyError, Recency, Role};
-use keel_proof::catalog::Project;
-use keel_proof::{ClusterId, Document, ProjectId, PublicKey, Right, SecretKey};
+use keel::{Access, Fingerprint, KeyHolders, Project, RecoveryKey, Role};
+use keel_proof::{Document, PublicKey, Right, SecretKey};
 use serde_json::json;
 
 use super::address::project_name;
@@ -43,37 +40,14 @@ pub struct NewRecoveryKey {
     file: PathBuf,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct RecoveryKey {
-    cluster: ClusterId,
-    name: String,
-    fingerprint: Fingerprint,
-    seed: [u8; 32],
-}
-
-impl Document for RecoveryKey {
-    const KIND: &'static str = "recovery-key";
-    const FORMAT: u32 = 1;
-}
-
 pub async fn accept(user_ctx: &UserCtx, Accept { name, fingerprint, .. }: &Accept) -> Result<()> {
-    match fingerprint {
-        Some(fingerprint) => user_ctx.user.accept_project(name, fingerprint).await?,
-        None => {
-            let project = user_ctx.user.client().project(name).await?;
-            if !project.id.is_private() {
-                private_project(user_ctx, name).await?;
-            }
-            user_ctx.user.accept_project_unchecked(&project).await?
-        }
-    }
+    user_ctx.keel.accept(name, fingerprint.as_ref()).await?;
     let text = format!("accepted keel://{name}; what you save there is encrypted for its members alone");
     user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "accepted" }) }])
 }
 
 pub async fn forget(user_ctx: &UserCtx, name: &str) -> Result<()> {
-    user_ctx.user.client().look_up_project(name, Recency::Fresh).await?;
-    user_ctx.user.forget_project(name);
+    user_ctx.keel.forget(name).await?;
     let text = format!("keel://{name} may now mean another project, even one that is not private");
     user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "forgotten" }) }])
 }
@@ -83,7 +57,7 @@ pub async fn new_recovery_key(
     NewRecoveryKey { name, file }: &NewRecoveryKey,
 ) -> Result<()> {
     require_unused(file)?;
-    let text = write_recovery_key(user_ctx, name, private_project(user_ctx, name).await?, file).await?;
+    let text = write_recovery_key(&user_ctx.named(name).await?, file).await?;
     user_ctx.show([Line { text, json: json!({ "name": name, "recovery_key": file.display().to_string() }) }])
 }
 
@@ -92,29 +66,9 @@ pub async fn recover(user_ctx: &UserCtx, file: &Path) -> Result<()> {
     if let Some(former) = login::users_key_in(file)? {
         return inherit(user_ctx, &former).await;
     }
-    let RecoveryKey { cluster, name, fingerprint, seed } = files::read(file)?;
-    let client = user_ctx.user.client();
-    ensure!(cluster == client.directory().cluster, "{} is for another cluster", file.display());
-    // The project may have been restored under another name since.
-    let projects = user_ctx.user.projects(Recency::Fresh).await?;
-    let is_free = |name: &str| user_ctx.user.pinned_project(name).is_none_or(|it| it == fingerprint.project);
-    let name = projects
-        .into_iter()
-        .find(|it| it.id == fingerprint.project && is_free(&it.name))
-        .map_or(name, |it| it.name);
-    let shared = match user_ctx.user.recover_project(&name, &fingerprint, SecretKey::from_seed(seed)).await {
-        Err(error @ (Error::Denied | Error::Privacy(PrivacyError::NoKey))) => {
-            return Err(error).context("this recovery key has been removed from the project");
-        }
-        Err(error @ Error::NameTaken(_)) => {
-            return Err(error).context(format!(
-                "the project was removed, and its name has been used since. Run `keel project restore {name}~{:x} --as` with a \
-                 new name, and then run this again",
-                fingerprint.project.0
-            ));
-        }
-        shared => shared?,
-    };
+    let key: RecoveryKey = files::read(file)?;
+    ensure!(key.cluster() == user_ctx.keel.directory().cluster, "{} is for another cluster", file.display());
+    let (name, shared) = user_ctx.keel.recover(&key).await?;
     let text = format!(
         "keel://{name} is yours. If one of the keys that hold it was lost, run `keel unshare {name} KEY`:\n{}",
         holder_lines(user_ctx, &shared)
@@ -122,23 +76,12 @@ pub async fn recover(user_ctx: &UserCtx, file: &Path) -> Result<()> {
     user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "recovered" }) }])
 }
 
-/// Gets the key of each private project that this user has been made an owner of, and that her former key owned.
 async fn inherit(user_ctx: &UserCtx, former: &SecretKey) -> Result<()> {
-    let (user, mut lines) = (&user_ctx.user, Vec::new());
+    let mut lines = Vec::new();
     let mut failure = Ok(());
-    for project in user.projects(Recency::Fresh).await?.iter().filter(|it| it.id.is_private()) {
-        let Project { id, name, .. } = project;
-        let inherited = async {
-            let is_inherited = user.right(*id, Recency::Fresh).await? == Some(Right::Own)
-                && user.inherit_key(*id, former).await?;
-            if !is_inherited {
-                return Ok(None);
-            }
-            user.accept_name(project)?;
-            user.key_holders(*id).await.map(Some)
-        };
-        match inherited.await {
-            Ok(Some(KeyHolders { fingerprint, .. })) => {
+    for (name, inherited) in user_ctx.keel.inherit(former).await? {
+        match inherited {
+            Ok(KeyHolders { fingerprint, .. }) => {
                 let text = match fingerprint {
                     Some(_) => format!(
                         "keel://{name} is yours. Once the old key is revoked, your next command there shuts it out."
@@ -149,13 +92,8 @@ async fn inherit(user_ctx: &UserCtx, former: &SecretKey) -> Result<()> {
                 };
                 lines.push(Line { text, json: json!({ "name": name, "outcome": "recovered" }) });
             }
-            Ok(None) => {}
             Err(error) => failure = Err(error).context(format!("cannot try keel://{name}; run this again")),
         }
-    }
-    if lines.is_empty() && failure.is_ok() {
-        let why = "that key owned no private project that you own; ask the administrators to run `keel admin set-owner` for each";
-        return Err(Error::NotFound(why.into()).into());
     }
     user_ctx.show(lines).and(failure)
 }
@@ -169,28 +107,19 @@ pub fn require_unused(file: &Path) -> Result<()> {
 }
 
 /// Makes the recovery key if one was asked for, and returns the advice for the project's creator.
-pub async fn after_creation(
-    user_ctx: &UserCtx,
-    project: &Project,
-    recovery_key: Option<&Path>,
-) -> Result<String> {
+pub async fn after_creation(project: &Project, recovery_key: Option<&Path>) -> Result<String> {
     let advice = match recovery_key {
-        Some(file) => write_recovery_key(user_ctx, &project.name, project.id, file).await?,
-        None if recovery_keys(&user_ctx.user.key_holders(project.id).await?) > 0 => {
-            "It has a recovery key.".into()
-        }
-        None => no_recovery_key(&project.name),
+        Some(file) => write_recovery_key(project, file).await?,
+        None if recovery_keys(&project.fresh().key_holders().await?) > 0 => "It has a recovery key.".into(),
+        None => no_recovery_key(project.name()),
     };
     Ok(format!(
         "It is private: only those you share it with can read its files. Servers see their names and sizes.\n{advice}"
     ))
 }
 
-/// Refuses a change of rights that would rely on the catalog to say whose key `key` is.
-pub fn check_target(project: &Project, typed: &str, key: PublicKey, right: Option<Right>) -> Result<()> {
-    if typed.parse() == Ok(key) {
-        return Ok(());
-    }
+/// The error for a change of rights that would rely on the catalog to say whose key `key` is.
+pub fn ask_for_the_key<T>(project: &Project, typed: &str, key: PublicKey, right: Option<Right>) -> Result<T> {
     let typed = printable(typed);
     usage(match right {
         Some(_) => format!(
@@ -200,7 +129,7 @@ pub fn check_target(project: &Project, typed: &str, key: PublicKey, right: Optio
         None => format!(
             "a member of a private project is removed by key, since servers could lie about a name. They say that the key of \
              {typed} is\n  {key}\nIf that is the key with which {} was shared, give it in place of the name",
-            project.name
+            project.name()
         ),
     })
 }
@@ -212,8 +141,10 @@ pub async fn after_grant(
     right: Option<Right>,
     line: &mut Line,
 ) -> Result<()> {
-    let (now, name) = (user_ctx.user.key_holders(project.id).await?, &project.name);
-    let fingerprint = fingerprint_in(&now)?;
+    let now = project.fresh().key_holders().await?;
+    let name = project.name();
+    let fingerprint =
+        now.fingerprint.context("the change is made, but this profile has not accepted the project")?;
     line.json["fingerprint"] = fingerprint.to_string().into();
     line.text += &match right {
         Some(_) => format!(
@@ -239,10 +170,9 @@ pub fn remark(Access { right, role, .. }: &Access) -> &'static str {
 }
 
 /// Adds the keyring to `keel project show`.
-pub async fn describe(user_ctx: &UserCtx, name: &str, project: ProjectId, line: &mut Line) -> Result<()> {
-    let (user, recency) = (&user_ctx.user, user_ctx.recency);
-    let (now, rings) =
-        tokio::try_join!(user.key_holders_as_of(project, recency), user.members(project, recency))?;
+pub async fn describe(user_ctx: &UserCtx, project: &Project, line: &mut Line) -> Result<()> {
+    let name = project.name();
+    let (now, with_rights) = tokio::try_join!(project.key_holders(), project.keys_with_rights())?;
     let fingerprint = now.fingerprint.map(|fingerprint| fingerprint.to_string());
     let mut rows = vec![
         ("private", format!("{} hold its key, listed below", now.holders.len())),
@@ -251,7 +181,6 @@ pub async fn describe(user_ctx: &UserCtx, name: &str, project: ProjectId, line: 
             fingerprint.clone().unwrap_or("not checked; see `keel project accept --help`".into()),
         ),
     ];
-    let with_rights = BTreeSet::from_iter(rings.iter().flat_map(|rights| rights.keys()));
     for user in now.holders.keys().filter(|user| !with_rights.contains(user)) {
         rows.push((
             "warning",
@@ -277,18 +206,12 @@ pub async fn describe(user_ctx: &UserCtx, name: &str, project: ProjectId, line: 
 
 /// Makes a recovery key. The key is on disk before it is added to the project, and gets the name `file` only
 /// afterwards. So a crash leaves neither a recovery key that nobody has, nor a `file` that recovers nothing.
-async fn write_recovery_key(
-    user_ctx: &UserCtx,
-    name: &str,
-    project: ProjectId,
-    file: &Path,
-) -> Result<String> {
-    let (secret, cluster) = (keel_net::random_key(), user_ctx.user.client().directory().cluster);
-    let fingerprint = fingerprint_in(&user_ctx.user.key_holders(project).await?)?;
-    let text = RecoveryKey { cluster, name: name.into(), fingerprint, seed: secret.seed() }.to_text();
-    let draft = file.with_added_extension(format!("{:.8}.unfinished", secret.public()));
+async fn write_recovery_key(project: &Project, file: &Path) -> Result<String> {
+    let key = project.new_recovery_key().await?;
+    let text = key.to_text();
+    let draft = file.with_added_extension(format!("{:.8}.unfinished", key.public()));
     files::write(&draft, &text)?;
-    let added = user_ctx.user.add_recovery_key(project, secret.public()).await;
+    let added = project.add_recovery_key(&key).await;
     added.with_context(|| format!("do not rely on {}; run this command again", draft.display()))?;
     files::write(file, &text)?;
     fs::remove_file(&draft).with_context(|| format!("cannot remove {}", draft.display()))?;
@@ -296,17 +219,6 @@ async fn write_recovery_key(
     Ok(format!(
         "Wrote a recovery key to {file}. Keep it secret, and off this machine. `keel project recover {file}` takes it."
     ))
-}
-
-async fn private_project(user_ctx: &UserCtx, name: &str) -> Result<ProjectId> {
-    match user_ctx.project(name).await?.id {
-        project if project.is_private() => Ok(project),
-        _ => usage(format!("keel://{name} is not private")),
-    }
-}
-
-fn fingerprint_in(holders: &KeyHolders) -> Result<Fingerprint, Error> {
-    Ok(holders.fingerprint.ok_or(PrivacyError::NotAccepted)?)
 }
 
 fn recovery_keys(now: &KeyHolders) -> usize {
@@ -322,9 +234,9 @@ fn no_recovery_key(name: &str) -> String {
 
 /// Lists the key's holders. It shows only their public keys, since the catalog could lie about names.
 fn holder_lines(user_ctx: &UserCtx, now: &KeyHolders) -> String {
-    let who = |key: &PublicKey| if *key == user_ctx.user.key() { "you".into() } else { format!("{key:.8}") };
+    let who = |key: &PublicKey| if *key == user_ctx.keel.key() { "you".into() } else { format!("{key:.8}") };
     let lines = now.holders.iter().map(|(user, holder)| {
-        let remark = if *user == user_ctx.user.key() {
+        let remark = if *user == user_ctx.keel.key() {
             "you".into()
         } else {
             format!("added by {}", who(&holder.added_by))

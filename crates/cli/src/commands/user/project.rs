@@ -6,9 +6,7 @@ mod decrypt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, stream};
-use keel_client::Error;
-use keel_proof::Refusal;
+use keel::NewProject;
 use keel_proof::catalog::Project;
 use serde_json::json;
 
@@ -17,8 +15,6 @@ use super::exit::usage;
 use super::show::Line;
 use super::user_ctx::{UserCtx, site_named};
 use super::{private, removal, settings, share};
-
-const LOOKUPS_AT_ONCE: usize = 1024;
 
 /// Create, list, set up and remove projects.
 #[derive(clap::Subcommand)]
@@ -104,7 +100,7 @@ impl Create {
         if self.private {
             return usage(format!("nothing was created: the project would be private. {choice}"));
         }
-        if !self.plain && user_ctx.user.is_private_by_default(&self.name).await? {
+        if !self.plain && user_ctx.keel.is_private_by_default(&self.name).await? {
             return usage(format!(
                 "nothing was created: new projects are private in this cluster, unless you add `--plain`. {choice}"
             ));
@@ -116,7 +112,7 @@ impl Create {
 pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
     match command {
         Command::Create(args) => create(user_ctx, args).await,
-        Command::Ls => list(user_ctx, user_ctx.user.projects(user_ctx.recency).await?).await,
+        Command::Ls => list(user_ctx, user_ctx.keel.records().await?).await,
         Command::Show { name } => settings::show(user_ctx, name).await,
         Command::Members { name } => share::members(user_ctx, name).await,
         Command::Confirm(args) => confirm::run(user_ctx, args).await,
@@ -135,54 +131,29 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
 async fn create(user_ctx: &UserCtx, args: &Create) -> Result<()> {
     let Create { name, home, faults, recovery_key, .. } = args;
     recovery_key.as_deref().map_or(Ok(()), private::require_unused)?;
-    let client = user_ctx.user.client();
-    // The site may have joined since this profile last read the layout.
-    if home.as_ref().is_some_and(|name| client.directory().site_named(name).is_none()) {
-        client.refresh_layout().await?;
-    }
-    let directory = client.directory();
-    let home = home.as_ref().map_or(Ok(client.site()), |name| site_named(&directory, name))?;
-    let faults = faults.unwrap_or(directory.usual_faults(home));
-    let private = args.is_private(user_ctx).await?;
-    let project = match user_ctx
-        .user
-        .create_project_once(name, home, faults, private, None, keel_proof::Condition::Absent)
-        .await
-    {
-        Err(Error::Refused(Refusal::Denied)) => {
-            return Err(Error::Refused(Refusal::Denied))
-                .context("only users whom the administrators enrolled create projects");
-        }
-        result => result?,
+    let keel = &user_ctx.keel;
+    let home = match home {
+        Some(name) => site_named(&*keel.directory_with_site(name).await?, name)?,
+        None => keel.site(),
     };
+    let directory = keel.directory();
+    let faults = faults.unwrap_or(directory.usual_faults(home));
+    let is_private = args.is_private(user_ctx).await?;
+    let (project, record) = keel.found_project(NewProject { name, home, faults, is_private }).await?;
     let mut text =
         format!("keel://{name} is yours, at home in {}, with f = {faults}", directory.site_name(home));
-    if private {
-        text = format!(
-            "{text}\n{}",
-            private::after_creation(user_ctx, &project, recovery_key.as_deref()).await?
-        );
+    if is_private {
+        text = format!("{text}\n{}", private::after_creation(&project, recovery_key.as_deref()).await?);
     } else {
         text += "\nIt is not private: besides those you share it with, the operator of any of the cluster's servers can read \
                  it. For secrets, create a project with `--private --recovery-key FILE`.";
     }
-    user_ctx.show([Line { text, ..line(user_ctx, &project, "you") }])
+    user_ctx.show([Line { text, ..line(user_ctx, &record, "you") }])
 }
 
-/// Lists the projects in which this user has a right. Only a project's ring knows that, so each is asked.
+/// Lists the projects in which this user has a right.
 pub async fn list_readable(user_ctx: &UserCtx) -> Result<()> {
-    let (user, recency) = (&user_ctx.user, user_ctx.recency);
-    let with_right = |project: Project| async move { (user.right(project.id, recency).await, project) };
-    let answers = stream::iter(user.projects(recency).await?).map(with_right).buffered(LOOKUPS_AT_ONCE);
-    let (mut readable, mut unknown) = (Vec::new(), Vec::new());
-    for (right, project) in answers.collect::<Vec<_>>().await {
-        match right {
-            Ok(Some(_)) => readable.push(project),
-            // A project that has taken the name of the user's private one is not theirs.
-            Ok(None) | Err(Error::Privacy(_)) => {}
-            Err(error) => unknown.push((project.name, error)),
-        }
-    }
+    let (readable, mut unknown) = user_ctx.keel.readable().await?;
     list(user_ctx, readable).await?;
     let count = unknown.len();
     let Some((name, error)) = unknown.pop() else { return Ok(()) };
@@ -192,13 +163,13 @@ pub async fn list_readable(user_ctx: &UserCtx) -> Result<()> {
 }
 
 async fn list(user_ctx: &UserCtx, projects: Vec<Project>) -> Result<()> {
-    let founders = user_ctx.user.identities(projects.iter().map(|project| project.owner)).await;
-    let founder = |key| if key == user_ctx.user.key() { "you".into() } else { founders[&key].to_string() };
+    let founders = user_ctx.keel.identities(projects.iter().map(|project| project.owner).collect()).await;
+    let founder = |key| if key == user_ctx.keel.key() { "you".into() } else { founders[&key].to_string() };
     user_ctx.show(projects.iter().map(|project| line(user_ctx, project, &founder(project.owner))))
 }
 
 fn line(user_ctx: &UserCtx, Project { id, name, home, faults, owner, .. }: &Project, founder: &str) -> Line {
-    let home = user_ctx.user.client().directory().site_name(*home);
+    let home = user_ctx.keel.directory().site_name(*home);
     let remark = if id.is_private() { ", private" } else { "" };
     Line {
         text: format!("{name:<24} home {home:<12} f = {faults}  created by {founder}{remark}"),

@@ -3,9 +3,8 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use keel::plan;
+use keel::{Certified, Project, plan};
 use keel_admin::Operator;
-use keel_client::{Certified, Recency};
 use keel_proof::{Era, Ledger, ProjectId, Setting, Settings, Takeover, Time, Versioning};
 use serde_json::json;
 
@@ -45,8 +44,7 @@ pub struct Set {
 }
 
 pub async fn show(user_ctx: &UserCtx, name: &str) -> Result<()> {
-    let project = user_ctx.project(name).await?.id;
-    report(user_ctx, name, project, user_ctx.recency).await
+    report(user_ctx, &user_ctx.named(name).await?).await
 }
 
 /// A client knows a ring's epochs only from the last that was announced, so the servers are asked for the earlier ones.
@@ -56,12 +54,11 @@ async fn losses_of(
     project: ProjectId,
     parts: &[Certified<Ledger>],
 ) -> Option<Vec<Range<Time>>> {
-    let era_of =
-        |part: &Certified<Ledger>| user_ctx.user.client().committee(part.certificate.header.ring).era;
+    let era_of = |part: &Certified<Ledger>| user_ctx.keel.committee_of(part).era;
     if parts.iter().all(|part| era_of(part) == Era(0)) {
         return Some(Vec::new());
     }
-    let survey = Operator::remote(user_ctx.user.clone()).survey().await;
+    let survey = Operator::remote(user_ctx.prober()).survey().await;
     let surveyed = |ring| survey.rings.get(ring).map_or(Era(0), |it| it.epoch_chain.committee().era);
     parts
         .iter()
@@ -69,18 +66,18 @@ async fn losses_of(
         .then(|| survey.losses(project))
 }
 
-async fn report(user_ctx: &UserCtx, name: &str, project: ProjectId, recency: Recency) -> Result<()> {
-    let (parts, takeovers) =
-        tokio::try_join!(user_ctx.user.ledgers(project, recency), user_ctx.user.takeovers(project, recency))?;
+async fn report(user_ctx: &UserCtx, project: &Project) -> Result<()> {
+    let name = project.name();
+    let (parts, takeovers) = tokio::try_join!(project.ledgers(), project.takeovers())?;
     let mut line = line(name, &parts);
-    let owners = user_ctx.user.identities(takeovers.iter().map(|takeover| takeover.owner)).await;
+    let owners = user_ctx.keel.identities(takeovers.iter().map(|takeover| takeover.owner).collect()).await;
     let describe = |Takeover { owner, time, .. }: &Takeover| {
         let who = &owners[owner];
         let row = ("takeover", format!("the administrators made {who} an owner at {}", show::date(*time)));
         (row, json!({ "owner": owner.to_string(), "name": who.name(), "time": show::date(*time) }))
     };
     let (mut rows, objects): (Vec<_>, Vec<_>) = takeovers.iter().map(describe).unzip();
-    let (periods, mut losses) = (losses_of(user_ctx, project, &parts).await, Vec::new());
+    let (periods, mut losses) = (losses_of(user_ctx, project.id(), &parts).await, Vec::new());
     if periods.is_none() {
         rows.push(("loss", "not known: its ring has been recovered, and no primary says how".into()));
     }
@@ -103,7 +100,7 @@ async fn report(user_ctx: &UserCtx, name: &str, project: ProjectId, recency: Rec
     line.json["takeovers"] = objects.into();
     line.json["private"] = project.is_private().into();
     if project.is_private() {
-        super::private::describe(user_ctx, name, project, &mut line).await?;
+        super::private::describe(user_ctx, project, &mut line).await?;
     }
     user_ctx.show([line])
 }
@@ -119,7 +116,7 @@ pub async fn set(user_ctx: &UserCtx, args: &Set) -> Result<()> {
     let changes = Vec::from_iter(changes.into_iter().flatten());
     args.consent.to_all(user_ctx, project.need_to_configure(&changes).await?)?;
     project.configure(changes, plan::Consent::Given).await?;
-    report(user_ctx, &args.name, project.id(), Recency::Fresh).await
+    report(user_ctx, &project.fresh()).await
 }
 
 /// The ledgers of a project's rings, added up.

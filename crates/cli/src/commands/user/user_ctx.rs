@@ -13,7 +13,6 @@ use futures_util::{StreamExt, stream};
 use keel::raw::{Handle, Settings, directory_with_site};
 use keel::{Certified, Keel, Reader};
 use keel_client::{Class, Error, LeftBehind, Profile, Recency, User};
-use keel_proof::catalog::Project;
 use keel_proof::{Directory, Key, ProjectId, SiteId, Version, VersionNumber};
 pub use keel_sync::Stored;
 use keel_sync::{Remote, Session};
@@ -142,14 +141,6 @@ impl UserCtx {
         self.require_not_made_anew(project.present_name(), project.id()).map(|()| project)
     }
 
-    pub async fn project(&self, name: &str) -> Result<Project> {
-        self.unless_made_anew(self.user.project(name, self.recency).await?)
-    }
-
-    fn unless_made_anew(&self, project: Project) -> Result<Project> {
-        self.require_not_made_anew(&project.name, project.id).map(|()| project)
-    }
-
     /// ⚠ A name means one project for the whole command. What was planned for a project that has been removed
     /// meanwhile must not be done to the next, where the same version numbers are other files.
     fn require_not_made_anew(&self, name: &str, id: ProjectId) -> Result<()> {
@@ -177,11 +168,7 @@ impl UserCtx {
     }
 
     pub async fn remote(&self, address: &Address) -> Result<Remote> {
-        let project = match LeftBehind::parse(&address.project) {
-            Some(left) => left.project,
-            None => self.unless_made_anew(self.user.project_in(&address.project, self.recency).await?)?.id,
-        };
-        Ok(Remote { address: address.clone(), project })
+        Ok(Remote { address: address.clone(), project: self.project_of(address).await?.id() })
     }
 
     /// Refuses two addresses that name one project in two ways, since the checks for overlap compare their text.
