@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use keel_client::{Error as Cause, Identity, MissedRings, Recency, are_twins, printable, tidy_name};
+use keel_client::{Error as Cause, Identity, Recency, are_twins, printable, tidy_name};
 use keel_proof::catalog::Invitation;
 use keel_proof::group::{self, INVITATION_LIFETIME, Membership};
 use keel_proof::{EpochChange, PublicKey, Refusal, SecretKey, Time};
 
-use crate::error::About;
+use crate::raw::require_all_rings;
 use crate::{Error, Keel, Result};
 
 /// A group whose record has been read.
@@ -212,14 +212,4 @@ impl Group {
         };
         Error::from(error).saying(why)
     }
-}
-
-/// Fails if any ring was missed. A change of membership is complete only when every ring has it.
-pub fn require_all_rings(missed: MissedRings) -> Result<()> {
-    let rings = Vec::from_iter(missed.iter().map(|(ring, _)| ring.to_string())).join(", ");
-    let Some((_, error)) = missed.into_iter().next() else { return Ok(()) };
-    Err(error).about(format!(
-        "the catalog has the change of membership, but these rings do not: {rings}. They get it by themselves when they are \
-         back; to be sure of it, run the same command again"
-    ))
 }

@@ -101,7 +101,7 @@ impl Keel {
         self.0.user.client().age_of_newest()
     }
 
-    /// The same user, whose reads are fresh whatever the [`Freshness`] allows.
+    /// The same user, whose reads are fresh even where the [`Freshness`] allows an age.
     pub fn fresh(&self) -> Self {
         let mut keel = self.clone();
         keel.0.recency = Recency::Fresh;

@@ -72,8 +72,8 @@ impl Project {
         self.keel.user.earlier().is_some()
     }
 
-    /// The same project, whose reads are fresh whatever the [`Freshness`](crate::Freshness) allows. It is for the reads on
-    /// which a change will rest.
+    /// The same project, whose reads are fresh even where its [`Freshness`](crate::Freshness) allows an age. It is for the
+    /// reads on which a change will rest.
     pub fn fresh(&self) -> Self {
         let mut project = self.clone();
         project.keel.recency = Recency::Fresh;

@@ -5,6 +5,7 @@
 
 mod creation;
 mod jobs;
+mod memberships;
 mod moves;
 mod pace;
 
@@ -23,7 +24,6 @@ use tokio::io::AsyncRead;
 
 use crate::cache::Cache;
 pub use crate::entry::first_in;
-pub use crate::groups::require_all_rings;
 use crate::just_listed::JustListed;
 pub use crate::likeness::users_labels;
 pub use crate::links::Links;
@@ -32,6 +32,7 @@ use crate::read_ahead::{Places, Source};
 pub use crate::saving::save_staged;
 use crate::{Entry, Reader};
 pub use jobs::run_jobs;
+pub use memberships::require_all_rings;
 
 /// A decimal number that rises with one writer's saves, so that a reader can order those of one block.
 pub const PLACE_LABEL: &str = "keel.place";

@@ -2,8 +2,9 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures_util::TryFutureExt;
 use keel_client::{Attributes, Certified, Error as Cause, Kind, Pick, Recency, Staged, User};
-use keel_proof::{Certificate, Condition, Key, Metadata, Outcome, RequestId, VersionNumber};
+use keel_proof::{Certificate, Condition, Key, Metadata, Outcome, VersionNumber};
 
 use crate::Result;
 use crate::error::About;
@@ -25,22 +26,32 @@ impl Saved {
     }
 }
 
-pub(crate) async fn unnoted(_: RequestId) -> std::result::Result<(), Cause> {
-    Ok(())
-}
+/// The certified outcome of one request.
+type Answer = std::result::Result<Certified<Outcome>, Cause>;
 
-/// Saves a file, a link or a folder's marker, and calls `note` before each request is sent. `None` is a folder that
-/// another writer has saved already.
-pub async fn save_staged<Noted: Future<Output = std::result::Result<(), Cause>>>(
+/// Signs a save and sends it at once.
+pub(crate) async fn send(
     user: &User,
     key: &Key,
     staged: &Staged,
+    condition: Condition,
+    labels: Metadata,
+) -> Answer {
+    user.submit(&user.prepare_staged(key, staged.clone(), condition, labels).await?).await
+}
+
+/// Saves a file, a link or a folder's marker of this size, and has `send` sign and send each request. `None` is a folder
+/// that another writer has saved already.
+pub async fn save_staged<Sent: Future<Output = Answer>>(
+    user: &User,
+    key: &Key,
+    size: u64,
     labels: Metadata,
     condition: Condition,
-    note: impl Fn(RequestId) -> Noted,
+    send: impl Fn(Condition, Metadata) -> Sent,
 ) -> Result<Option<Saved>> {
-    let wanted = Attributes::of_labels(&key.path, staged.content.size, &labels);
-    let outcome = submit(user, key, staged, labels, condition, note).await?;
+    let wanted = Attributes::of_labels(&key.path, size, &labels);
+    let outcome = keeping_mode(user, key, labels, condition, send).await?;
     // That is a real conflict only if this save was to change the folder's permissions.
     if wanted.kind == Kind::Folder
         && matches!(outcome.value, Outcome::Conflict { live: true, .. })
@@ -51,25 +62,30 @@ pub async fn save_staged<Noted: Future<Output = std::result::Result<(), Cause>>>
     Saved::of(outcome).map(Some)
 }
 
-/// A save that brings no permissions keeps those of what it replaces.
-pub(crate) async fn submit<Noted: Future<Output = std::result::Result<(), Cause>>>(
+/// Saves staged content, where any conflict is an error.
+pub(crate) async fn save(
     user: &User,
     key: &Key,
     staged: &Staged,
     labels: Metadata,
     condition: Condition,
-    note: impl Fn(RequestId) -> Noted,
+) -> Result<Saved> {
+    let send = |condition, labels| send(user, key, staged, condition, labels);
+    Saved::of(keeping_mode(user, key, labels, condition, send).await?)
+}
+
+/// A save that brings no permissions keeps those of what it replaces.
+async fn keeping_mode<Sent: Future<Output = Answer>>(
+    user: &User,
+    key: &Key,
+    labels: Metadata,
+    condition: Condition,
+    send: impl Fn(Condition, Metadata) -> Sent,
 ) -> Result<Certified<Outcome>> {
     // Any other error is of a read of the permissions.
     let has_save_failed = &AtomicBool::new(false);
-    let note = &note;
-    let save = |condition, labels| async move {
-        let request = async {
-            let update = user.prepare_staged(key, staged.clone(), condition, labels).await?;
-            note(update.request_key().id).await?;
-            user.submit(&update).await
-        };
-        request.await.inspect_err(|_| has_save_failed.store(true, Ordering::Relaxed))
+    let save = |condition, labels| {
+        send(condition, labels).inspect_err(|_| has_save_failed.store(true, Ordering::Relaxed))
     };
     match user.keeping_mode(key, condition, labels, save).await {
         outcome if has_save_failed.load(Ordering::Relaxed) => Ok(outcome?),

@@ -10,7 +10,7 @@ use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::raw::Handle;
-use crate::saving::{submit, unnoted};
+use crate::saving::save;
 use crate::{Error, Reader, Result, Saved};
 
 /// The next version of a file. Its bytes are uploaded as they are written, and nobody sees any of them before
@@ -129,7 +129,7 @@ impl Writer {
         let (user, key) = (&self.keel.user, &self.key);
         let update = async {
             let staged = stage.await?;
-            Saved::of(submit(user, key, &staged, self.metadata.clone(), self.condition, unnoted).await?)
+            save(user, key, &staged, self.metadata.clone(), self.condition).await
         };
         self.keel.updating(update).await
     }

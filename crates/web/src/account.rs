@@ -1,11 +1,12 @@
 //! One user of the site, and the project or file that a request of theirs names.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use keel::{Certified, Keel, Project, Version, VersionNumber};
+use keel::{Certified, IdentityKind, Keel, Project, Version, VersionNumber};
 use keel_http::Budget;
 use keel_proof::Right;
 use keel_proof::limits::PATH_BYTES;
@@ -15,6 +16,9 @@ use super::credentials::Credentials;
 use crate::failure::{Failure, Result};
 use crate::links::{Links, ProjectLinks};
 use keel_admin::monitor::Monitor;
+
+/// The pause before the catalog is asked again for the user's name.
+const NAME_PAUSE: Duration = Duration::from_secs(5);
 
 pub struct Account {
     pub keel: Keel,
@@ -47,11 +51,18 @@ struct TargetQuery {
 }
 
 impl Account {
-    /// Reads the user's name from the catalog. If the catalog does not answer, the pages show no name.
+    /// Reads the user's name from the catalog. Until that answers, the pages show no name.
     pub async fn learn_name(self: Arc<Self>) {
-        let me = self.keel.identities(vec![self.keel.key()]).await;
-        if let Some(name) = me.into_values().find_map(|identity| identity.name()) {
-            self.name.get_or_init(|| name);
+        let me = self.keel.key();
+        loop {
+            match self.keel.identities(vec![me]).await.remove(&me).map(|identity| identity.kind) {
+                Some(IdentityKind::Unknown) => tokio::time::sleep(NAME_PAUSE).await,
+                Some(IdentityKind::User { name, .. }) => {
+                    _ = self.name.set(name);
+                    return;
+                }
+                _ => return,
+            }
         }
     }
 

@@ -17,7 +17,8 @@ use tokio_util::io::StreamReader;
 
 use crate::account::{Account, Target};
 use crate::failure::{Failure, Result};
-use crate::forms::{Page, Seen};
+use crate::folders::Page;
+use crate::forms::Seen;
 use crate::guard::CONTENT_POLICY;
 use crate::links::escape_name;
 use crate::pages;

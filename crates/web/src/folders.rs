@@ -25,6 +25,18 @@ pub struct Agreed {
     contents: String,
 }
 
+/// The folder's page from which a request comes.
+#[derive(Deserialize)]
+pub struct Page {
+    shown: Option<String>,
+}
+
+impl Page {
+    pub fn shown(&self) -> Result<Option<Shown>> {
+        self.shown.as_deref().map(str::parse).transpose().map_err(Failure::malformed)
+    }
+}
+
 pub async fn create(target: Target, Form(form): Form<NewFolder>) -> Result<Redirect> {
     let target = target.into_folder();
     let name = form.name.trim();

@@ -6,7 +6,7 @@ use axum::Form;
 use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Redirect, Response};
 use keel::plan::{Consent, Intent, Restore};
-use keel::{Condition, ErrorKind, Shown, VersionNumber};
+use keel::{Condition, ErrorKind, VersionNumber};
 use keel_proof::Right;
 use serde::Deserialize;
 
@@ -20,12 +20,6 @@ use crate::pages;
 #[derive(Deserialize)]
 pub struct Seen {
     latest: u64,
-}
-
-/// The folder's page from which a request comes.
-#[derive(Deserialize)]
-pub struct Page {
-    shown: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -59,12 +53,6 @@ impl Level {
             Self::Write => Some(Right::Write),
             Self::Own => Some(Right::Own),
         }
-    }
-}
-
-impl Page {
-    pub fn shown(&self) -> Result<Option<Shown>> {
-        self.shown.as_deref().map(str::parse).transpose().map_err(Failure::malformed)
     }
 }
 

@@ -56,8 +56,8 @@ struct Ends {
     destination: Project,
     to: String,
     existing: Existing,
-    /// For a folder that may replace nothing: a file in the profile, which exists from when the move begins to copy
-    /// until it has ended well.
+    /// For a folder: a file in the profile, which exists from when a move that may replace nothing begins to copy, until a
+    /// move between these ends has ended well.
     mark: Option<PathBuf>,
     is_resumed: bool,
 }
@@ -186,7 +186,7 @@ impl Moving {
 impl Ends {
     fn new(project: Project, source: Source, destination: Project, to: &str, existing: Existing) -> Self {
         let mut mark = None;
-        if let (Source::Folder(from), Existing::Refuse) = (source, existing) {
+        if let Source::Folder(from) = source {
             let keys = (Key::new(destination.id(), to), Key::new(project.id(), from));
             mark = Some(project.keel.profile.folder().join(format!("moving-{}", Hash::of("move 1", &keys))));
         }
@@ -348,7 +348,8 @@ impl Ends {
 
     /// A folder's marker is copied first and deleted last, so that no file is ever without its folder's permissions.
     async fn run_copies(&self, copies: Vec<Item>, report: &mut Report, count_one: &impl Fn()) {
-        if let Some(mark) = self.mark.as_ref().filter(|_| !copies.is_empty())
+        if let Some(mark) =
+            self.mark.as_ref().filter(|_| self.existing == Existing::Refuse && !copies.is_empty())
             && let Err(error) = std::fs::write(mark, "")
         {
             let error = Cause::io(format!("cannot write {}", mark.display()))(error).into();

@@ -7,7 +7,7 @@ use tokio::io::AsyncRead;
 
 use crate::entry::folder_prefix;
 use crate::live::Live;
-use crate::saving::{save_staged, submit, unnoted};
+use crate::saving::{self, save_staged, send};
 use crate::{ErrorKind, Project, Result, Saved};
 
 impl Project {
@@ -23,7 +23,7 @@ impl Project {
         let key = if is_odd_file { self.key(path)? } else { self.key_to_save(path)? };
         let save = async {
             let (staged, labels) = self.keel.stage(&key, source).await?;
-            Saved::of(submit(&self.keel.user, &key, &staged, labels, condition, unnoted).await?)
+            saving::save(&self.keel.user, &key, &staged, labels, condition).await
         };
         self.keel.updating(save).await
     }
@@ -78,7 +78,8 @@ impl Project {
         let staged = user.stage_copy(&source.key(&file.path)?, file.content, &key).await?;
         let mut labels = file.version.metadata.clone();
         user.label_copy(origin_of(&file.version), file.content.size, &mut labels);
-        save_staged(user, &key, &staged, labels, condition, unnoted).await
+        let send = |condition, labels| send(user, &key, &staged, condition, labels);
+        save_staged(user, &key, staged.content.size, labels, condition, send).await
     }
 }
 

@@ -12,8 +12,7 @@ use super::frame::{Tab, project_page};
 use super::parts::{Icon, count, icon, name, name_of, saved_by};
 use crate::account::Target;
 use crate::failure::Result;
-use crate::folders::{plan_delete, require_below_the_top};
-use crate::forms::Page;
+use crate::folders::{Page, plan_delete, require_below_the_top};
 use crate::links::with;
 use crate::retention::Retention;
 
