@@ -62,7 +62,7 @@ pub use groups::{Group, Invited, Removed};
 pub use handle::{
     Catalog, Choice, Freshness, JOB_VARIABLE, Keel, NewProject, Options, ProjectRemoval, Restored,
 };
-pub use keel_client::{Access, AddedKeys, Fingerprint, Identity, IdentityKind, KeyHolders, Role};
+pub use keel_client::{Access, AddedKeys, Fingerprint, Identity, IdentityKind, KeyHolders, MemberList, Role};
 pub use keel_client::{Attributes, Certified, DeletedFile, Kind, Ticket, Timestamp, printable};
 pub use keel_client::{Changed, ClosedProject, ListedSnapshot, TakenSnapshot};
 pub use keel_proof::{Certificate, Condition, Metadata, Version, VersionNumber};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Access, AddedKeys, Certified, Error as Cause, Identity, IdentityKind, Recency};
-use keel_client::{printable, tidy_name};
+use keel_client::{MemberList, printable, tidy_name};
 use keel_proof::{Outcome, PublicKey, Refusal, Right, Takeover};
 
 use crate::error::About;
@@ -39,6 +39,23 @@ impl Project {
     /// Each time that the administrators gave the project an owner, oldest first.
     pub async fn takeovers(&self) -> Result<Vec<Takeover>> {
         Ok(self.keel.remembering(self.keel.user.takeovers(self.id(), self.keel.recency)).await?)
+    }
+
+    /// Whether the members can use their rights. After a recovery that may have lost changes to them, only owners can,
+    /// until one [confirms](Self::confirm) the list.
+    pub async fn is_confirmed(&self) -> Result<bool> {
+        Ok(self.keel.remembering(self.keel.user.is_confirmed(self.id(), self.keel.recency)).await?)
+    }
+
+    /// The list that an owner is to be shown, and then to confirm.
+    pub async fn members_to_confirm(&self) -> Result<MemberList> {
+        let list = self.keel.remembering(self.keel.user.members_to_confirm(self.id())).await;
+        list.about("only an owner can confirm a project's members")
+    }
+
+    /// Opens the project to just these members. A private one gets a new key.
+    pub async fn confirm(&self, list: &MemberList) -> Result<()> {
+        self.keel.updating(async { Ok(self.keel.user.confirm_members(list).await?) }).await
     }
 
     /// The rights that a group gives to these [members](Self::members), or to one `other` key, beyond their own.

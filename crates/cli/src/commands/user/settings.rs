@@ -90,7 +90,7 @@ async fn report(user_ctx: &UserCtx, project: &Project) -> Result<()> {
         losses.push(json!({ "since": since, "time": time }));
     }
     let may_have_lost = periods.as_ref().is_none_or(|periods| !periods.is_empty());
-    let is_confirmed = !may_have_lost || user_ctx.user.is_confirmed(project, recency).await?;
+    let is_confirmed = !may_have_lost || project.is_confirmed().await?;
     if !is_confirmed {
         rows.push(("members", format!("shut out until an owner runs `keel project confirm {name}`")));
     }

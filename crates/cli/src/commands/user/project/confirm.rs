@@ -1,7 +1,7 @@
 //! `keel project confirm`
 
-use anyhow::{Context, Result};
-use keel_client::{MemberList, Recency};
+use anyhow::Result;
+use keel::MemberList;
 use serde_json::json;
 
 use crate::commands::user::address::project_name;
@@ -23,13 +23,12 @@ pub struct Confirm {
 }
 
 pub async fn run(user_ctx: &UserCtx, Confirm { name, consent }: &Confirm) -> Result<()> {
-    let (user, project) = (&user_ctx.user, user_ctx.project(name).await?.id);
-    if user.is_confirmed(project, Recency::Fresh).await? {
+    let project = user_ctx.named(name).await?.fresh();
+    if project.is_confirmed().await? {
         let text = format!("keel://{name} is open to its members, so there is nothing to confirm");
         return user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "unchanged" }) }]);
     }
-    let list =
-        user.members_to_confirm(project).await.context("only an owner can confirm a project's members")?;
+    let list = project.members_to_confirm().await?;
     if !user_ctx.json {
         show(&list);
     }
@@ -39,7 +38,7 @@ pub async fn run(user_ctx: &UserCtx, Confirm { name, consent }: &Confirm) -> Res
          `keel accept-loss` first"
     );
     consent.ask(user_ctx, &what, Script::IsRefused)?;
-    user.confirm_members(&list).await?;
+    project.confirm(&list).await?;
     let new_key = if project.is_private() { ", under a new key" } else { "" };
     let members = list.members.iter().map(|(who, right)| {
         json!({ "user": who.key.to_string(), "name": who.name(), "right": format!("{right:?}").to_lowercase() })
