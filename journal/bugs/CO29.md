@@ -1,6 +1,6 @@
 # CO29: a survivor that lagged deleted the last readable version of a file
 
-**State:** fixed
+**State:** fixed. [Rule F10](../older-bytes.md) has since replaced this fix and its tests.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # FS15: a survivor that caught up just before a recovery sets no replaced version aside
 
-**State:** open
+**State:** fixed by rule F10: see [older bytes](../older-bytes.md). What was tried before stands below.
 
 ## How it showed
 
@@ -25,4 +25,4 @@ With no change to R6, a `recover` that begins 2 s after the survivors start also
 
 ## Tests
 
-`a_survivor_that_took_a_state_without_its_content_before_the_recovery_sets_its_version_aside` in `sim/tests/seats/set_aside.rs` is expected to fail.
+`a_survivor_that_took_a_state_without_its_content_before_the_recovery_keeps_its_version` in `sim/tests/seats/fallbacks.rs`.

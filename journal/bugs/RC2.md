@@ -10,6 +10,8 @@ Only the same order, given again, finished a folder. After the restart the membe
 
 A start removes every unfinished folder. The store sets versions aside before it stores the next checkpoint ([CO40](CO40.md)), so the state and its chunks are still there, and what is really dropped is copied again.
 
+Since [rule F10](../older-bytes.md), the finder's member makes no such folder at all.
+
 ## What else was weighed
 
 - **Finishing the folder from a record of the order.** The old state's nodes would have to outlast a start, and the order may no longer be due.

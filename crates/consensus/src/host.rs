@@ -106,6 +106,13 @@ impl Consensus {
         }
     }
 
+    /// The states in which we may have confirmed saves, each with whether it is final. Each ring's highest is first.
+    pub fn voted_states(&self) -> impl Iterator<Item = (keel_machine::Branch<'_>, bool)> {
+        self.replicas.iter().flat_map(|replica| {
+            replica.voted_states().into_iter().map(|branch| (branch, replica.is_final(branch.header)))
+        })
+    }
+
     /// Blocks of this weight or more are executed on worker threads. The default is [`crate::OFFLOAD_WEIGHT`].
     pub fn offloading_from(mut self, weight: usize) -> Self {
         self.shared.offload_weight = weight;
@@ -279,7 +286,7 @@ impl Consensus {
             }
             Event::Replacing(snapshot) => {
                 let (ring, mut dropped) = (snapshot.ring(), Vec::new());
-                self.replicas.visit(ring, |replica| dropped = replica.dropped_by_copy(ctx, &snapshot));
+                self.replicas.visit(ring, |replica| dropped = replica.displaced_by_copy(ctx, &snapshot));
                 let answer = Event::SetAsideFirst(ring, snapshot.certificate.header.root, dropped);
                 ctx.out.push(Action::Tell(keel_machine::Part::Reads, answer));
             }

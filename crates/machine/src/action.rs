@@ -80,6 +80,12 @@ pub enum Write {
     /// Copies out the versions that a recovery has dropped, before this part's next checkpoint is stored. Their chunks are
     /// pinned meanwhile. Repeating it changes nothing (rule F6).
     SetAside(Box<crate::Dropped>),
+    /// Notes the fallbacks that this jump leaves behind, before this part's next checkpoint is stored (rule F10).
+    FindFallbacks(Box<crate::Jump>),
+    /// Notes a fallback, in place of any with its id. That takes effect at once, and is durable with the next checkpoint.
+    KeepFallback(Box<crate::Fallback>),
+    /// Forgets the fallback with this id.
+    DropFallback(Hash),
 }
 
 /// The chunks that a [`Write::Pin`] protects.

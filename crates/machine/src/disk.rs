@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use keel_proof::content::ChunkId;
 use keel_proof::map::NodeSource;
-use keel_proof::{Blob, KeyRange, RingId, Time};
+use keel_proof::{Blob, Hash, KeyRange, RingId, Time};
 use keel_wire::admin::Space;
 
-use crate::{Leases, Owner};
+use crate::{Fallback, Leases, Owner};
 
 /// Read access to the server's storage. Every part can read a [`Write`](crate::Write) here once the action has
 /// been carried out.
@@ -27,7 +27,7 @@ pub trait Disk: Send + Sync {
     }
 
     /// Brings these nodes into the cache. Nodes that lie together on the device are read together.
-    fn load_nodes(&self, ring: RingId, hashes: &[keel_proof::Hash]) {
+    fn load_nodes(&self, ring: RingId, hashes: &[Hash]) {
         let nodes = self.nodes(ring);
         hashes.iter().for_each(|hash| drop(nodes.node(hash)));
     }
@@ -68,6 +68,11 @@ pub trait Disk: Send + Sync {
 
     /// Up to `limit` kept chunks whose ids follow `after`, in the order of their ids.
     fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Kept)>;
+
+    /// Up to `limit` fallbacks whose ids follow `after`, in the order of their ids. `None` if they cannot be read.
+    fn fallbacks_after(&self, _after: Option<Hash>, _limit: usize) -> Option<Vec<Fallback>> {
+        Some(Vec::new())
+    }
 
     /// Whether so little space is left that new content should be declined.
     fn nearly_full(&self) -> bool;

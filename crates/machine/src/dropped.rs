@@ -3,15 +3,10 @@
 use std::fmt;
 
 use keel_proof::map::MissingNode;
-use keel_proof::state::{Bookmark, State};
-use keel_proof::{
-    Blob, Epoch, EpochChain, Hash, Header, Height, Key, KeyRange, ProjectId, RingId, Term, Time, Version,
-};
+use keel_proof::state::State;
+use keel_proof::{Epoch, EpochChain, Hash, Header, Height, Key, KeyRange, RingId, Term, Time, Version};
 
 use crate::Snapshot;
-
-/// How many entries of the state are read at once.
-const STEP: usize = 1024;
 
 /// A state that a server holds, whether or not it has a certificate.
 #[derive(Clone, Copy)]
@@ -49,11 +44,9 @@ pub struct Dropped {
     /// The term of its header, since a ring can fork twice in one epoch.
     pub term: Term,
     pub range: KeyRange,
-    state: State,
+    pub state: State,
     /// The last header that is certain to be in both histories.
     kept: (Height, Time),
-    /// If set, only the files count that this later state has replaced.
-    replaced_in: Option<State>,
     /// If set, no version counts that the same request has made again in this state of the other history.
     saved_again_in: Option<State>,
     /// Whether the dropped saves are those that the state lacks. Only their chunks can be kept.
@@ -105,13 +98,6 @@ impl Dropped {
         Box::new(Self { saved_again_in: theirs.cloned(), ..*self })
     }
 
-    /// The last version that we have of each file, unless a later state still has it under that name. Nobody may have the bytes of what took its
-    /// place, under any name, and ours has expired or will, since the rules of expiry cannot see that.
-    pub fn replaced(ours: Branch, later: &Snapshot) -> Box<Self> {
-        let (header, replaced_in) = (&later.certificate.header, Some(later.state.clone()));
-        Box::new(Self { replaced_in, range: header.range.clone(), ..*Self::whole(ours, header.epoch.next()) })
-    }
-
     /// For a header whose state we have lost. `ours` is the earlier state that we still have, which may be empty.
     pub fn unlisted(ours: Branch, lost: &Header, by: Epoch) -> Box<Self> {
         let nothing = Self::above(Branch { header: lost, ..ours }, lost, by);
@@ -127,59 +113,21 @@ impl Dropped {
             range,
             state: branch.state.clone(),
             kept,
-            replaced_in: None,
             saved_again_in: None,
             is_unlisted: false,
         })
     }
 
-    /// Whether these versions have only been replaced, so that no save is dropped.
-    pub fn has_expired(&self) -> bool {
-        self.replaced_in.is_some()
-    }
-
     /// The same digest means the same [`Self::versions`].
     pub fn digest(&self) -> Hash {
-        let later = self.replaced_in.as_ref().or(self.saved_again_in.as_ref()).map(State::root);
+        let later = self.saved_again_in.as_ref().map(State::root);
         Hash::of("keel/dropped/1", &(self.ring, self.state.root(), &self.range, self.kept, later))
     }
 
     /// The versions that the other history may lack. An error ends them.
     pub fn versions(&self) -> impl Iterator<Item = Result<(Key, Version), MissingNode>> {
-        let turns = if self.has_expired() { 0..3 } else { 0..1 };
-        turns.flat_map(move |turn| {
-            let is_due =
-                move |key: &Key, it: &Version| self.is_dropped(key, it) && self.turn_of(key, it) == turn;
-            self.all_versions().filter(move |it| it.as_ref().map_or(true, |(key, it)| is_due(key, it)))
-        })
-    }
-
-    /// There may be no room for all replaced versions. So a file that was saved again comes first, then one that was
-    /// also moved or deleted after that, and last one that was only moved or deleted.
-    fn turn_of(&self, key: &Key, version: &Version) -> u8 {
-        match self.replaced_in.as_ref().and_then(|later| later.latest(key).ok()?) {
-            Some(latest) if latest.content.is_none() => 1 + u8::from(latest.number.follows(version.number)),
-            _ => 0,
-        }
-    }
-
-    /// The state's versions, whether or not they are dropped. An error ends them.
-    pub fn all_versions(&self) -> impl Iterator<Item = Result<(Key, Version), MissingNode>> {
-        let mut next = Some(Bookmark::default());
-        let pieces = std::iter::from_fn(move || {
-            Some(match self.state.versions(&self.range, &next.take()?, STEP) {
-                Ok((versions, rest)) => {
-                    next = rest;
-                    Vec::from_iter(versions.into_iter().map(Ok))
-                }
-                Err(missing) => vec![Err(missing)],
-            })
-        });
-        pieces.flatten()
-    }
-
-    pub fn keyring_entry(&self, project: ProjectId, position: u64) -> Result<Option<Blob>, MissingNode> {
-        self.state.change().keyring_entry(project, position)
+        let all = self.state.all_versions(&self.range);
+        all.filter(|it| it.as_ref().map_or(true, |(key, version)| self.is_dropped(key, version)))
     }
 
     fn is_dropped(&self, key: &Key, version: &Version) -> bool {
@@ -189,13 +137,6 @@ impl Dropped {
         is_later
             && again()
                 .is_none_or(|again| (again.request, again.content) != (version.request, version.content))
-            && self.replaced_in.as_ref().is_none_or(|it| self.is_replaced(key, version, it).unwrap_or(true))
-    }
-
-    fn is_replaced(&self, key: &Key, version: &Version, later: &State) -> Result<bool, MissingNode> {
-        Ok(version.content.is_some()
-            && later.latest(key)?.and_then(|it| it.content) != version.content
-            && self.state.latest(key)?.is_some_and(|it| it.number == version.number))
     }
 }
 

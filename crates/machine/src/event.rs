@@ -95,9 +95,9 @@ pub enum Event {
     Behind { epoch_chain: EpochChain, damaged: bool, from_anyone: bool, is_needed: bool },
     /// Reads to consensus: this copied state is about to be checkpointed, in place of ours. `SetAsideFirst` always answers it.
     Replacing(Snapshot),
-    /// Consensus to reads: set these aside, and only then checkpoint the state with this root (rule F6). A restart from that
-    /// checkpoint could no longer find them.
-    SetAsideFirst(RingId, keel_proof::Hash, Vec<crate::Dropped>),
+    /// Consensus to reads: make these writes, and only then checkpoint the state with this root (rules F6 and F10). A restart
+    /// from that checkpoint could no longer find what they keep.
+    SetAsideFirst(RingId, keel_proof::Hash, Vec<crate::Write>),
     /// Reads to consensus, in answer to `Behind`: this state is checkpointed, and all its content is synced.
     Copied(Snapshot),
     /// Reads to chunks: fetch these contents of a state that is being copied.
@@ -202,6 +202,4 @@ pub enum Count {
     Withdrawn { has_content: bool },
     /// Why the member may lack content all the same, if it may.
     Shortfall(Option<keel_wire::admin::Handicap>),
-    /// A state transfer goes on without some content, since nobody has sent it or it has no room.
-    CopyLacks,
 }

@@ -417,7 +417,7 @@ impl Mirror {
         }
     }
 
-    pub fn store_copy(&mut self, ctx: &mut Ctx, root: Hash, displaced: Vec<Dropped>) {
+    pub fn store_copy(&mut self, ctx: &mut Ctx, root: Hash, displaced: Vec<Write>) {
         if let Some(transfer) = &mut self.transfer {
             transfer.store(ctx, root, displaced);
         }

@@ -33,6 +33,8 @@ pub enum Error {
          server, and start this one again"
     )]
     UnknownRing(RingId),
+    #[error("{} holds the data of cluster {theirs}, and not of {ours}; name its founding.keel with --cluster", .folder.display())]
+    OtherCluster { folder: PathBuf, theirs: String, ours: String },
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
     #[error(transparent)]

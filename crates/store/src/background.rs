@@ -28,6 +28,8 @@ pub enum Chore {
     Abandon(RingId),
     /// Copy out the saves that a recovery has dropped.
     SetAside(Box<keel_machine::Dropped>),
+    /// Note the older versions whose bytes must stay, though a copied state may not list them.
+    FindFallbacks(Box<keel_machine::Jump>),
 }
 
 /// Runs until every pack writer has stopped.
@@ -48,6 +50,7 @@ pub fn run(
             Chore::Index(packed) => shared.kept.index(packed)?,
             Chore::Abandon(ring) => checkpointer.abandon(ring)?,
             Chore::SetAside(dropped) => crate::set_aside::store(shared, &dropped, &mut waiting)?,
+            Chore::FindFallbacks(jump) => crate::fallbacks::find(shared, &jump)?,
             Chore::Checkpoint(part, ticket, snapshots) => {
                 checkpointer.store(&snapshots, part == Part::Consensus || shared.role == Role::Secondary)?;
                 (shared.report)(Completion::Checkpointed(part, ticket));

@@ -184,6 +184,9 @@ impl Checkpointer {
                 self.cancel_collector(ring);
                 self.nodes.archive(ring).reinstate();
             }
+            if self.latest.get(&ring).is_none_or(|latest| latest.root != header.root) {
+                self.nodes.archive(ring).append_certificate(&snapshot.certificate)?;
+            }
             let written = self.nodes.flush(ring, &snapshot.state.map().unflushed(), whole)?;
             self.written.extend((!goes_back).then_some((ring, written)));
             let checkpoint = Checkpoint::of(snapshot);

@@ -49,6 +49,13 @@ struct ContentFolder {
     claim: Mutex<Option<(PathBuf, Lock)>>,
 }
 
+/// Where the data folder last found its content folders.
+pub fn recorded(data: &Path) -> io::Result<Vec<PathBuf>> {
+    let records = data.join(RECORDS);
+    let ids = device::if_found(names_in(&records))?.unwrap_or_default().into_iter().filter(|id| is_id(id));
+    ids.map(|id| Ok(OsString::from_vec(fs::read(records.join(id))?).into())).collect()
+}
+
 impl ContentFolders {
     pub fn open(data: &Path, named: &[PathBuf], owners: &[Owner]) -> Result<Self, Error> {
         let at_data = |error| Error::at(data, error);

@@ -10,6 +10,8 @@ use rustix::io::Errno;
 pub enum Error {
     #[error("another server is using {0}: stop it, or give this one a folder of its own")]
     Locked(PathBuf),
+    #[error("a server is using {0}: stop it first")]
+    InUse(PathBuf),
     #[error("{0} already holds a vote log: found a server only in a new folder")]
     Founded(PathBuf),
     #[error(

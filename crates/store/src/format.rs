@@ -8,10 +8,10 @@ use std::io;
 use std::path::Path;
 
 /// Raise this with any change to what a data folder holds.
-pub const FORMAT: &str = "10";
+pub const FORMAT: &str = "11";
 
 /// The earlier formats, whose bytes this version reads as they are.
-pub const EARLIER: [&str; 2] = ["8", "9"];
+pub const EARLIER: [&str; 3] = ["8", "9", "10"];
 
 const PREFIX: &str = "format-";
 
@@ -51,7 +51,7 @@ mod tests {
         let segment = std::fs::read_dir(folder.path().join("log")).unwrap().next().unwrap().unwrap();
         let bytes = std::fs::read(segment.path()).unwrap();
         let (header, group) = (&bytes[..4], &bytes[4096 + 32..][..28]);
-        assert_eq!((super::FORMAT, header), ("10", &[2, 0, 0, 0][..]));
+        assert_eq!((super::FORMAT, header), ("11", &[2, 0, 0, 0][..]));
         assert_eq!(group, [&[24, 0, 0, 0][..], &[0; 13], &[1, 0, 0, 0, 3, 0, 0, 0, 7, 7, 7]].concat());
         assert_eq!(
             Hash::of_bytes(&bytes[..4096 + 32]).to_string(),

@@ -1,6 +1,6 @@
 //! The index: the tables that grow with the number of files, in an LSM tree (fjall).
 //!
-//! Nothing here is irreplaceable. The chunks' locations can be rebuilt from the packs, and a primary has its
+//! Nothing here is irreplaceable but the names of fallbacks. The chunks' locations can be rebuilt from the packs, and a primary has its
 //! checkpoints [in a file too](crate::checkpoint_file). So a damaged entry reads as "not found", and is written again. The
 //! whole index is set aside if it is [damaged](damage) so that it no longer opens, or if it stopped the server and then fails a
 //! full read.
@@ -48,6 +48,8 @@ pub enum Table {
     InheritedNodes,
     /// A single entry: the position that the scrub has reached.
     Scrub,
+    /// The older versions that a member keeps for want of later ones, by their ids (rule F10).
+    Fallbacks,
 }
 
 /// Clones share one index.
@@ -140,6 +142,18 @@ impl Index {
         entries
             .map_while(|entry| entry.into_inner().ok())
             .filter_map(|(key, value)| borsh::from_slice(&key[1..]).ok().zip(borsh::from_slice(&value).ok()))
+    }
+
+    /// The values of up to `limit` entries after `key`. Unlike [`Self::after`], it fails if any is unreadable.
+    pub fn page<V: BorshDeserialize>(
+        &self,
+        table: Table,
+        key: Option<impl BorshSerialize>,
+        limit: usize,
+    ) -> io::Result<Vec<V>> {
+        let start = key.map_or(encode(&table), |key| encode(&(table, key)));
+        let entries = self.entries.range((Excluded(start), Excluded(vec![table as u8 + 1])));
+        entries.take(limit).map(|entry| borsh::from_slice(&entry.into_inner().map_err(to_io)?.1)).collect()
     }
 
     /// Visits every entry of a table. Unlike [`Self::all`], it fails if any is unreadable.
@@ -367,7 +381,7 @@ mod tests {
     #[test]
     fn the_byte_of_every_table() {
         use Table::*;
-        for table in [Chunks, Packs, Checkpoints, Leases, Losses, InheritedNodes, Scrub] {
+        for table in [Chunks, Packs, Checkpoints, Leases, Losses, InheritedNodes, Scrub, Fallbacks] {
             let pinned = match table {
                 Chunks => 0,
                 Packs => 1,
@@ -376,6 +390,7 @@ mod tests {
                 Losses => 4,
                 InheritedNodes => 5,
                 Scrub => 6,
+                Fallbacks => 7,
             };
             assert_eq!((encode(&table), table as u8), (vec![pinned], pinned));
         }

@@ -6,7 +6,7 @@
 //! tables/  the list of each pack's chunks       never synced; made again from the pack if damaged
 //! content/ where the other content folders are  each has its own packs/ and tables/
 //! nodes/   each ring's Merkle map               append-only; compacted when mostly dead; copied from peers if damaged
-//! index/   chunk locations, leases, checkpoints rebuilt from the tables if damaged
+//! index/   chunk locations, leases, checkpoints rebuilt from the tables if damaged, without its fallbacks
 //! checkpoints   a primary's checkpoints         replaced whole; taken from the index if damaged
 //! cache/   cached chunks                        never synced; checked by their hashes after a start
 //! set-aside/ saves that a recovery dropped     plain files, which only the operator deletes
@@ -19,6 +19,7 @@
 //! writer first, which appends to the vote log and passes everything else to that part's pack writer.
 
 pub mod log;
+pub mod salvage;
 pub mod wal_writer;
 
 mod background;
@@ -30,6 +31,7 @@ mod config;
 mod content_folders;
 mod device;
 mod error;
+mod fallbacks;
 mod format;
 mod index;
 mod inherited_nodes;
@@ -38,6 +40,7 @@ mod nodes;
 mod owner;
 mod pack_writer;
 mod page_cache;
+mod plain_copy;
 mod provenance;
 mod queue;
 mod readers;
@@ -199,7 +202,11 @@ impl Store {
             }
             Write::Nodes(ring, nodes) => self.shared.nodes.queue(*ring, nodes),
             Write::Lease(id, lease) => self.or_fail(kept.lease(id, *lease)),
-            Write::Adopt(_) => {}
+            Write::Adopt(_) | Write::FindFallbacks(_) => {}
+            Write::KeepFallback(fallback) => {
+                return self.or_fail(fallbacks::keep(&self.shared.index, fallback));
+            }
+            Write::DropFallback(id) => return self.or_fail(fallbacks::forget(&self.shared.index, id)),
             Write::Discard(id, time) => {
                 if let Some(place) = self.or_fail(kept.discard(id, *time)) {
                     self.shared.hot.remove(id);

@@ -32,9 +32,7 @@ impl Owner {
     /// Fails if the folder names another owner of this kind, or holds data and names none.
     pub fn check(&self, folder: &Path) -> Result<(), Error> {
         let Self { kind, id, first_written } = self;
-        let names = names_in(folder).map_err(|error| Error::at(folder, error))?;
-        let owners =
-            Vec::from_iter(names.iter().filter_map(|name| name.strip_prefix(kind)?.strip_prefix('-')));
+        let owners = owners_of(folder, kind).map_err(|error| Error::at(folder, error))?;
         if let Some(theirs) = owners.iter().find(|owner| *owner != id) {
             let (folder, theirs, ours) = (folder.into(), theirs.to_string(), id.clone());
             return Err(match *kind {
@@ -61,6 +59,12 @@ impl Owner {
     fn file_name(&self) -> String {
         format!("{}-{}", self.kind, self.id)
     }
+}
+
+/// The ids of the folder's owners of this kind.
+pub fn owners_of(folder: &Path, kind: &str) -> io::Result<Vec<String>> {
+    let names = names_in(folder)?;
+    Ok(names.iter().filter_map(|name| name.strip_prefix(kind)?.strip_prefix('-')).map(String::from).collect())
 }
 
 pub fn names_in(folder: &Path) -> io::Result<Vec<String>> {

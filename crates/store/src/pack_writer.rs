@@ -154,6 +154,8 @@ impl PackWriter {
             Write::Chunk(id, bytes) => self.packer.append(id, &bytes)?,
             Write::Lease(id, _) | Write::Adopt(id) => self.packer.adopt(id)?,
             Write::Pin(..) | Write::Unpin(..) | Write::Discard(..) | Write::BeginCopy(_) => {}
+            Write::KeepFallback(_) | Write::DropFallback(_) => {}
+            Write::FindFallbacks(jump) => self.checkpoints.push(Chore::FindFallbacks(jump)),
             Write::Abandon(ring) => self.checkpoints.push(Chore::Abandon(ring)),
             Write::SetAside(dropped) => self.checkpoints.push(Chore::SetAside(dropped)),
             Write::Scrubbed(note) => {

@@ -15,18 +15,17 @@ mod waiting;
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::iter::successors;
 use std::path::Path;
 use std::time::Instant;
 
 use keel_machine::{Disk, Dropped};
-use keel_proof::content::{ChunkId, Content, DistinctWalk, Need, Visited, Walk};
-use keel_proof::{
-    Blob, Document, Hash, Key, ProjectId, RingId, Role, SealedKeys, SealedVersion, Time, Version,
-};
+use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
+use keel_proof::{Blob, Document, Hash, ProjectId, RingId, Role, SealedKeys, SealedVersion, Time};
 
 use crate::device;
+use crate::plain_copy::{LIST, Lists, chunk_name, describe, keys_of, sealed_name, write_content};
 use crate::shared::Shared;
 use waiting::LeftOut;
 
@@ -37,8 +36,6 @@ const FOLDER: &str = "set-aside";
 /// A server may keep a dropped state, and ask again after each start. A copy that the operator has deleted stays deleted.
 const COPIED_OUT: &str = "copied-out";
 
-const LIST: &str = "versions.tsv";
-const LABELS: &str = "labels.tsv";
 const UNFINISHED: &str = "unfinished";
 const NO_ROOM: &str = "no room for ";
 
@@ -96,37 +93,26 @@ fn copy_out(shared: &Shared, dropped: &Dropped, waiting: &mut Waiting) -> io::Re
     let draft = done.with_extension(UNFINISHED);
     fs::create_dir_all(&draft)?;
     let (listed, mut has_news, mut is_whole) = (listed(&all, &of_ring)?, false, true);
-    let mut list = BufWriter::new(File::create(draft.join(LIST))?);
-    writeln!(list, "project\tpath\tversion\tmicroseconds\tauthor\tcontent")?;
-    let mut labels = BufWriter::new(File::create(draft.join(LABELS))?);
-    writeln!(labels, "project\tpath\tversion\tmicroseconds\tauthor\tname\tvalue")?;
-    // Every restored member copies its expired versions at once, and a ring cannot do without them all.
+    let mut lists = Lists::create(&draft)?;
     // A secondary's copies are no part of its cache's limit, and must not fill its disk.
-    let spared = (dropped.has_expired() || shared.role == Role::Secondary).then(|| room(&draft) / 2);
+    let spared = (shared.role == Role::Secondary).then(|| room(&draft) / 2);
     let began = Instant::now();
     let (mut private, mut left_out) = (HashSet::new(), LeftOut::new(&draft)?);
     for version in dropped.versions() {
         let Ok((key, version)) = version else {
             shared.nodes.check_reads_since(began)?;
-            writeln!(list, "the rest of the state is damaged")?;
+            lists.remark("the rest of the state is damaged")?;
             (has_news, is_whole) = (has_news || nth == 1, false);
             break;
         };
-        let line = describe(&key, &version);
-        if !listed.contains(&Hash::of_bytes(line.as_bytes())) {
+        if !listed.contains(&Hash::of_bytes(describe(&key, &version).as_bytes())) {
             let content = version
                 .content
                 .map(|content| copy_or_leave(shared, &draft, key.project, content, spared, &mut left_out))
                 .transpose()?;
-            // Versions with the same content may have other labels.
-            let sealed = (content.is_some() && key.project.is_private())
-                .then(|| format!("{}.private", Hash::of_bytes(line.as_bytes())));
+            let sealed = sealed_name(&key, &version);
             let with = sealed.as_ref().map(|name| format!("{name}, with ")).unwrap_or_default();
-            writeln!(list, "{line}\t{with}{}", content.as_deref().unwrap_or("deleted"))?;
-            // Sealed labels are large, and of use only in their version's own file.
-            for (name, value) in version.metadata.iter().filter(|_| sealed.is_none()) {
-                writeln!(labels, "{line}\t{}\t{}", name.escape_debug(), value.escape_ascii())?;
-            }
+            lists.add(&key, &version, &format!("{with}{}", content.as_deref().unwrap_or("deleted")))?;
             if let Some(name) = sealed {
                 private.insert(key.project);
                 let text = SealedVersion { key, version }.to_text();
@@ -137,18 +123,17 @@ fn copy_out(shared: &Shared, dropped: &Dropped, waiting: &mut Waiting) -> io::Re
     }
     if dropped.is_unlisted || !is_whole && nth == 1 {
         let (copied, left) = copy_unlisted(shared, &draft, dropped, &mut left_out)?;
-        writeln!(list, "{copied} chunks of unknown versions, and {NO_ROOM}{left} more")?;
+        lists.remark(&format!("{copied} chunks of unknown versions, and {NO_ROOM}{left} more"))?;
         has_news |= copied + left > 0;
     }
     for project in private {
         is_whole &= copy_keys(shared, &draft, dropped, project)?;
     }
-    let (list, labels) = (list.into_inner()?, labels.into_inner()?);
+    let lists = lists.finish()?;
     if !has_news {
         return fs::remove_dir_all(&draft).map(|()| is_whole);
     }
-    shared.device.sync(&list)?;
-    shared.device.sync(&labels)?;
+    lists.iter().try_for_each(|list| shared.device.sync(list))?;
     left_out.sync(shared)?;
     shared.device.sync_folder(&draft)?;
     fs::rename(&draft, &done)?;
@@ -166,7 +151,7 @@ fn copy_unlisted(
     left_out: &mut LeftOut,
 ) -> io::Result<(u64, u64)> {
     let (mut listed, mut visited) = (HashSet::new(), Visited::default());
-    for (key, version) in dropped.all_versions().flatten() {
+    for (key, version) in dropped.state.all_versions(&dropped.range).flatten() {
         let Some(content) = version.content else { continue };
         listed.extend(chunks_of(shared, key.project, content, &mut visited)?);
     }
@@ -206,7 +191,7 @@ fn chunks_of(
 }
 
 fn write_chunk(shared: &Shared, folder: &Path, id: &ChunkId, bytes: &[u8]) -> io::Result<()> {
-    write_file(shared, &folder.join(format!("{}.chunk", id.hash)), bytes)
+    write_file(shared, &folder.join(chunk_name(id.hash)), bytes)
 }
 
 fn write_file(shared: &Shared, path: &Path, bytes: &[u8]) -> io::Result<()> {
@@ -216,20 +201,14 @@ fn write_file(shared: &Shared, path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 /// Returns false if the state is damaged.
 fn copy_keys(shared: &Shared, folder: &Path, dropped: &Dropped, project: ProjectId) -> io::Result<bool> {
-    let (start, mut keys) = (Instant::now(), SealedKeys(Vec::new()));
-    let mut entries = (0..).map_while(|position| dropped.keyring_entry(project, position).transpose());
-    let has_all = entries.try_for_each(|entry| entry.map(|it| keys.0.push(it))).is_ok();
+    let start = Instant::now();
+    let (keys, has_all) = keys_of(&dropped.state, project);
     if !has_all {
         shared.nodes.check_reads_since(start)?;
     }
     let mut file = File::create(folder.join(SealedKeys::file_name(project)))?;
     file.write_all(keys.to_text().as_bytes())?;
     shared.device.sync(&file).map(|()| has_all)
-}
-
-/// A version's line in the list, but for its content.
-fn describe(Key { project, path }: &Key, Version { number, time, author, .. }: &Version) -> String {
-    format!("{project}\t{}\t{number}\t{}\t{author}", path.escape_debug(), time.0)
 }
 
 /// The hash of the [description](describe) of each version in the finished folders whose names have this prefix.
@@ -322,19 +301,9 @@ fn copy(shared: &Shared, folder: &Path, project: ProjectId, content: Content) ->
 /// ⚠ Chunks are kept by project, and the file may have been made from another's. So only a whole copy takes its name.
 fn join(shared: &Shared, path: &Path, project: ProjectId, content: Content) -> io::Result<bool> {
     let draft = path.with_extension("part");
-    let (mut walk, mut file) =
-        (Walk::range(content, 0..content.size).map_err(io::Error::other)?, File::create(&draft)?);
-    while let Some(need) = walk.need() {
-        let chunk = |hash| read(shared, &ChunkId { project, hash });
-        let is_whole = match need {
-            Need::Index(hash) => chunk(hash)?.is_some_and(|index| walk.open(&index).is_ok()),
-            Need::Data(piece) => {
-                chunk(piece.hash)?.map(|bytes| file.write_all(&bytes)).transpose()?.is_some()
-            }
-        };
-        if !is_whole {
-            return fs::remove_file(draft).map(|()| false);
-        }
+    let mut file = File::create(&draft)?;
+    if !write_content(&mut file, content, |hash| read(shared, &ChunkId { project, hash }))? {
+        return fs::remove_file(draft).map(|()| false);
     }
     shared.device.sync(&file)?;
     fs::rename(draft, path).map(|()| true)
@@ -358,7 +327,7 @@ mod tests {
     use crate::Config;
 
     #[test]
-    fn an_expired_version_is_copied_only_if_room_is_left_and_a_dropped_save_always() {
+    fn a_secondary_copies_a_version_only_if_room_is_left_and_a_primary_always() {
         let (folder, project) = (tempfile::tempdir().unwrap(), ProjectId(1));
         let shared = Shared::open(folder.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
         let (content, chunks) = keel_proof::content::split(Blob::from(vec![7; 1000]));

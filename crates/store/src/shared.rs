@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Disk, Lookup, Scrubbed, Space};
+use keel_machine::{Disk, Fallback, Lookup, Scrubbed, Space};
 use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::map::NodeSource;
@@ -181,6 +181,10 @@ impl Disk for Shared {
 
     fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, keel_machine::Kept)> {
         self.kept.list(after, limit)
+    }
+
+    fn fallbacks_after(&self, after: Option<Hash>, limit: usize) -> Option<Vec<Fallback>> {
+        index::unless_damaged(self.index.page(Table::Fallbacks, after, limit)).ok()
     }
 
     fn nearly_full(&self) -> bool {

@@ -4,7 +4,8 @@
 //! A *pass* is a mark and sweep. It lists the kept chunks in the index's order, walks all the ring's versions, marks
 //! their chunks as needed, and [refills](crate::refill) those that are missing. It then sweeps
 //! the disk and discards the unmarked chunks, even if some chunks are missing, or a full disk could never be emptied.
-//! Only a project with a missing index chunk is left out, since that index may list any of its chunks.
+//! Only a project with a missing index chunk is left out, since that index may list any of its chunks. So are the
+//! older versions of files whose latest we lack (`fallbacks`).
 //! The store's background thread makes all its reads.
 //!
 //! A ring that drops many versions gets extra passes that only collect, and take every data chunk for present. After a
@@ -28,6 +29,7 @@
 //!   this server holds, and its pass walks the versions of the others, its *neighbours*, too. If this server is a
 //!   member of a ring that this part has not yet been told of, all that ring's chunks are pinned (rule S4).
 
+mod fallbacks;
 mod needed;
 mod pass;
 

@@ -11,6 +11,7 @@ use keel_proof::state::Bookmark;
 use keel_proof::{Block, Hash, Key, KeyRange, Op, ProjectId, Request, RingId, Time, call};
 use keel_wire::admin::{Copying, Inventory};
 
+use super::fallbacks::{Findings, Stage};
 use super::needed::Needed;
 use crate::aside::{Aside, Page};
 use crate::by_size::{BySize, PIECE_VERSIONS};
@@ -74,6 +75,10 @@ pub struct Pass {
     /// When the pass began, the size of the chunks that it has found or fetched, and when it next reports that.
     progress: (Instant, u64, Option<Instant>),
     needed: Needed,
+    /// The projects with content that no member has given us.
+    unobtained: BTreeSet<ProjectId>,
+    /// What is read between the walk and the sweep. `None` before and after.
+    fallbacks: Option<Stage>,
     /// The bytes counted, and the number of contents that are missing.
     pub found: Inventory,
     pub by_size: BySize,
@@ -86,6 +91,8 @@ enum Read {
     Listed(Page),
     /// Some versions' contents, and where the next piece begins. `None` if the map is damaged.
     Piece(Option<(Contents, Option<Bookmark>)>),
+    /// `None` if they cannot be read.
+    Fallbacks(Option<Findings>),
     Swept(Page),
 }
 
@@ -136,6 +143,8 @@ impl Pass {
             refill,
             progress: (now, 0, None),
             needed,
+            unobtained: BTreeSet::new(),
+            fallbacks: None,
             found: Inventory { epoch: ctx.seats.get(ring)?.epoch(), read_back, ..Inventory::default() },
             by_size: BySize::default(),
             swept_to: Some(start),
@@ -260,7 +269,17 @@ impl Pass {
                     )
                 })
             }
-            None => Aside::start(class, out, move |disk| Read::Swept(disk.kept_after(swept_to, STEPS))),
+            None => {
+                let stage = self.fallbacks.clone().zip(ctx.seats.get(self.ring).cloned());
+                let unobtained = Some(self.unobtained.clone()).filter(|_| self.purpose != Purpose::Collect);
+                Aside::start(class, out, move |disk| match stage {
+                    // A member seldom has any fallback, and then needs no step for them.
+                    Some((stage, snapshot)) if !stage.is_idle(disk) => {
+                        Read::Fallbacks(stage.read(disk, &snapshot, unobtained.as_ref()))
+                    }
+                    _ => Read::Swept(disk.kept_after(swept_to, STEPS)),
+                })
+            }
         }
     }
 
@@ -275,7 +294,16 @@ impl Pass {
                 self.listed_bytes += page.len() * Listing::BYTES_PER_CHUNK;
             }
             Some(Read::Piece(piece)) => self.on_piece(piece),
-            Some(Read::Swept(page)) if !self.in_doubt => self.sweep(&page, snapshot, ctx, out),
+            Some(Read::Fallbacks(Some(Findings { writes, needed, next }))) => {
+                out.extend(writes.into_iter().map(Action::Write));
+                needed.iter().for_each(|chunk| self.needed.insert(chunk));
+                self.fallbacks = next;
+            }
+            Some(Read::Fallbacks(None)) => self.in_doubt = true,
+            Some(Read::Swept(page)) if !self.in_doubt => {
+                self.fallbacks = None;
+                self.sweep(&page, snapshot, ctx, out);
+            }
             Some(Read::Swept(_)) | None => {}
         }
         let Some(&(ring, _)) = self.walks.front() else { return };
@@ -290,6 +318,7 @@ impl Pass {
         if self.bookmark.is_none() && self.refill.is_idle() {
             self.walks.pop_front();
             self.bookmark = Some(Bookmark::default());
+            self.fallbacks = Some(Stage::first(self.found.lacking > 0));
         }
     }
 
@@ -312,10 +341,11 @@ impl Pass {
 
     /// Marks the chunks that the refill has come across, and notes what it has left undone.
     fn mark(&mut self, now: Instant, out: &mut Vec<Action>) {
-        let Report { present, missed, bytes, lacking, lacks_room, unwalked, has_malformed } =
+        let Report { present, missed, bytes, lacking, lacks_room, unwalked, unobtained, has_malformed } =
             std::mem::take(&mut self.refill.report);
         present.iter().chain(&missed).for_each(|chunk| self.needed.insert(chunk));
         self.unwalked.extend(unwalked);
+        self.unobtained.extend(unobtained);
         // Other versions may have skipped subtrees that the malformed one was expected to mark.
         self.in_doubt |= has_malformed;
         if !self.is_counting() {

@@ -9,8 +9,7 @@
 use std::collections::BTreeMap;
 
 use keel_machine::{
-    Action, Count, Event, Instant, Notice, Part, PrefetchClass, RareEvent, RefillOrder, Refilled, Ticket,
-    Write,
+    Action, Event, Instant, Notice, Part, PrefetchClass, RareEvent, RefillOrder, Refilled, Ticket, Write,
 };
 use keel_proof::{EpochChain, RingId};
 
@@ -55,8 +54,7 @@ impl Transfers {
     /// The first rings take the sources' windows first, so that they can vote before the others have their content.
     pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
         for (ring, transfer) in &mut self.0 {
-            let is_full = ctx.local_chunks.disk.nearly_full();
-            if is_full {
+            if ctx.local_chunks.disk.nearly_full() {
                 transfer.refill = Refill::new(PrefetchClass::Bulk);
             }
             transfer.refill.poll(now, &transfer.epoch_chain, ctx, out);
@@ -65,9 +63,6 @@ impl Transfers {
             out.extend(present.into_iter().map(|chunk| Action::Write(Write::Adopt(chunk))));
             if lacking > 0 && !lacks_room {
                 out.push(Action::Notice(Notice::Rare(*ring, RareEvent::NoMemberHasChunk)));
-            }
-            if lacking > 0 || lacks_room || is_full && transfer.sync.is_none() {
-                out.push(Action::Tell(Part::Consensus, Event::Counted(*ring, Count::CopyLacks)));
             }
             let taken = if transfer.refill.has_room() { transfer.ordered } else { transfer.taken };
             if std::mem::replace(&mut transfer.taken, taken) < taken || bytes > 0 {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use keel_admin::Operator;
@@ -12,7 +13,7 @@ use keel_server::Folder;
 use rustix::process::Signal;
 
 use crate::harness::{eventually, fails, succeeds};
-use crate::set_aside::has_set_aside;
+use crate::salvage::older_versions;
 use crate::site_by_site::Installation;
 
 const OLD: [&str; 4] = ["a-1", "b-1", "c-1", "d-1"];
@@ -294,7 +295,7 @@ fn no_ring_reopens_before_it_has_the_profiles_lost_revocations() {
 }
 
 #[test]
-fn the_backups_version_is_set_aside_if_the_secondarys_state_has_only_versions_without_bytes() {
+fn the_backups_version_is_kept_if_the_secondarys_state_has_only_versions_without_bytes() {
     let mut cluster = Installation::running();
     cluster.prepare("a-s", &["--secondary"]);
     succeeds(&mut cluster.order(&["add", "cluster.toml"]));
@@ -313,7 +314,8 @@ fn the_backups_version_is_set_aside_if_the_secondarys_state_has_only_versions_wi
     ["second", "third"].into_iter().for_each(|text| save(&cluster, text));
     spread(&cluster);
     restore_and_recover(&mut cluster, &[]);
-    eventually("it is set aside", || OLD.iter().any(|server| has_set_aside(&cluster, server, "thesis")));
+    let salvaged = OLD.map(|server| older_versions(&mut cluster, server));
+    assert!(salvaged.iter().any(|it| fs::read(it.join("older/p/f")).is_ok_and(|bytes| bytes == b"thesis")));
 }
 
 #[test]
@@ -648,13 +650,18 @@ fn a_restore_keeps_the_backups_version_with_its_labels_and_what_only_a_cache_has
     };
     let draft = |cluster: &Installation, text: &str| {
         fs::write(cluster.path("draft"), text).unwrap();
-        succeeds(&mut cluster.keel("ada", &["cp", "draft", "keel://p/draft"]));
+        succeeds(
+            &mut cluster.keel("ada", &["cp", "draft", "keel://p/draft", "--metadata", "sample=REEF-42"]),
+        );
     };
     draft(&cluster, "first draft");
+    succeeds(&mut cluster.keel("ada", &["cp", "draft", "keel://p/secret"]));
     save(&cluster, "thesis");
     let (mut cluster, later) =
         (backed_up(cluster), String::from_iter((0..500_000).map(|it| format!("{it} "))));
-    draft(&cluster, &later);
+    succeeds(&mut cluster.keel("ada", &["rm", "keel://p/secret"]));
+    succeeds(&mut cluster.keel("ada", &["rm", "--erase-version", "1", "keel://p/secret"]));
+    draft(&cluster, &format!("{later}, in a draft"));
     succeeds(&mut cluster.keel("ada", &["mv", "keel://p/draft", "keel://p/final"]));
     save(&cluster, &later);
     // A read may go to a member, so this waits until the secondary has the file by itself.
@@ -673,26 +680,6 @@ fn a_restore_keeps_the_backups_version_with_its_labels_and_what_only_a_cache_has
     cluster.stop("a-s", Signal::KILL);
     succeeds(&mut cluster.keel("ada", &["accept-loss"]));
     assert!(succeeds(&mut cluster.keel("ada", &["cat", "keel://p/f"])) == later);
-    // It has not expired yet, and will.
-    eventually("it is set aside", || OLD.iter().any(|server| has_set_aside(&cluster, server, "thesis")));
-    eventually("the file that was saved again has had the room first", || {
-        let order = "cut -f 2 */data/set-aside/*/versions.tsv | grep -x -A 1 f | grep -qx draft";
-        std::process::Command::new("sh")
-            .args(["-c", order])
-            .current_dir(cluster.path(""))
-            .status()
-            .unwrap()
-            .success()
-    });
-    eventually("so is a renamed file", || {
-        OLD.iter().any(|server| has_set_aside(&cluster, server, "first draft"))
-    });
-    eventually("so are its labels", || {
-        let folders = OLD.iter().filter_map(|it| fs::read_dir(cluster.path(it).join("data/set-aside")).ok());
-        let mut lists =
-            folders.flatten().flatten().map(|it| fs::read_to_string(it.path().join("labels.tsv")));
-        lists.any(|list| list.is_ok_and(|it| it.contains("sample\tREEF-42")))
-    });
 
     // A secondary alone cannot list the losses, which is not to say that there are none.
     cluster.start("a-s");
@@ -705,6 +692,16 @@ fn a_restore_keeps_the_backups_version_with_its_labels_and_what_only_a_cache_has
         assert!(!String::from_utf8_lossy(&shown.stdout).contains(r#""losses":[]"#), "{shown:?}");
         shown.status.success()
     });
+
+    // The draft was saved again and renamed, and no cache has that. The other files need no older version.
+    let salvaged = OLD.map(|server| older_versions(&mut cluster, server));
+    let read = |folder: &Path, name: &str| fs::read_to_string(folder.join(name)).unwrap_or_default();
+    let has_the_draft = |it: &Path| {
+        read(it, "older/p/draft") == "first draft" && read(it, "labels.tsv").contains("sample\tREEF-42")
+    };
+    assert!(salvaged.iter().any(|it| has_the_draft(it)));
+    assert!(salvaged.iter().all(|it| !read(it, "versions.tsv").contains("secret")));
+    assert!(OLD.iter().all(|it| !cluster.path(it).join("data/set-aside").exists()));
 }
 
 #[test]

@@ -338,7 +338,7 @@ fn files_of_another_format_are_refused_by_name() {
         fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, reason);
     }
     fs::write(cluster.path("a-1/founding.keel"), directory_file).unwrap();
-    fs::rename(cluster.path("a-1/data/format-10"), cluster.path("a-1/data/format-99")).unwrap();
+    fs::rename(cluster.path("a-1/data/format-11"), cluster.path("a-1/data/format-99")).unwrap();
     fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, "its data is in format 99");
 }
 

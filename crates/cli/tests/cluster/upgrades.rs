@@ -102,6 +102,33 @@ fn the_folders_of_every_release_open_with_all_that_they_held() {
 }
 
 #[test]
+fn the_folders_of_every_release_are_salvaged_as_they_are() {
+    for release in RELEASES {
+        let archive = Archive::unpack(release);
+        let before = crate::salvage::fingerprint(archive.folder.path());
+        let to = TempDir::new().unwrap();
+        for server in SERVERS {
+            let mut line = format!("admin salvage servers/{server} --to {}/{server}", to.path().display());
+            if server == "a-1" && archive.release != "0.1.0" {
+                line += " --content disks/1 --content disks/2";
+            }
+            let output = archive.command("admin", &line).output().unwrap();
+            // A secondary has only the bytes that it has cached.
+            assert!(output.status.success() || server == "a-cache", "{output:?}");
+        }
+        let has = |path: &str, text: &str| {
+            let read =
+                |server: &str| fs::read_to_string(to.path().join(server).join("latest/reef").join(path));
+            SERVERS.into_iter().filter(|server| read(server).is_ok_and(|it| it == text)).count() >= 3
+        };
+        assert!(has("before-the-crash", "last\n") && has("notes", "second\n"));
+        assert!(has("several-chunks", &"several chunks\n".repeat(166_667)[..2_500_000]));
+        let of_servers = |all: &str| String::from_iter(all.lines().filter(|it| !it.contains("./profiles")));
+        assert!(of_servers(&crate::salvage::fingerprint(archive.folder.path())) == of_servers(&before));
+    }
+}
+
+#[test]
 fn the_snapshots_removed_projects_eras_and_cursors_of_every_release_go_on() {
     for &release in &RELEASES[1..] {
         let mut archive = Archive::unpack(release);

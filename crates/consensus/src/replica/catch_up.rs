@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::flow::RateLimit;
-use keel_machine::{Action, Branch, Dropped, Event, Instant, Part, Peer, RareEvent, Snapshot};
+use keel_machine::{Action, Branch, Dropped, Event, Instant, Jump, Part, Peer, RareEvent, Snapshot, Write};
 use keel_proof::{
     Certificate, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, Phase, ProvenOrder, ServerId,
     Time, Verified,
@@ -91,8 +91,6 @@ pub(super) struct CatchUp {
     copying: Option<Instant>,
     /// Our epoch and height when we last passed our state to the child rings whose splits the transfer skips.
     pub passed_on: Option<(Epoch, Height)>,
-    /// Whether the state transfer has gone on without some content.
-    pub copy_lacks_content: bool,
     /// Whether a node of our state's map is missing.
     damaged: bool,
     serve_limits: BTreeMap<ServerId, RateLimit<SERVE_BURST_MS>>,
@@ -550,19 +548,30 @@ impl Replica {
         self.jump_to(ctx, snapshot);
     }
 
-    /// Rule F6: what [`Self::on_copied`] would set aside of the states that we hold.
-    pub fn dropped_by_copy(&self, ctx: &Ctx, snapshot: &Snapshot) -> Vec<Dropped> {
+    /// Rules F6 and F10: the writes that keep what [`Self::on_copied`] would lose of the states that we hold.
+    pub fn displaced_by_copy(&self, ctx: &Ctx, snapshot: &Snapshot) -> Vec<Write> {
         let Header { epoch, height, .. } = snapshot.certificate.header;
         let extended = self.extended_to(ctx, snapshot).filter(|_| !self.epoch_chain.has_lost(epoch, height));
         let Some(extended) = extended else { return Vec::new() };
         let is_recovered = self.has_new_recovery(&extended);
         let is_skipped = !extended.has_lost(self.blocks.last().header.epoch, self.blocks.height())
             && (height > self.blocks.height() || height == self.blocks.height() && self.catch_up.damaged);
-        let dropped = self.voted_states().into_iter().flat_map(|ours| {
-            let cut = is_recovered.then(|| Dropped::of(ours, &extended));
-            [cut, is_skipped.then(|| skipped(ours, snapshot, self.may_lack_bytes(ctx, &extended)))]
-        });
-        dropped.flatten().flatten().map(|it| *it).collect()
+        let mut writes = Vec::new();
+        let mut ancestor = None;
+        for ours in self.voted_states() {
+            if is_recovered {
+                writes.extend(Dropped::of(ours, &extended).map(Write::SetAside));
+            }
+            if is_skipped {
+                match Dropped::beside(ours, snapshot) {
+                    Some(forked) => writes.push(Write::SetAside(forked)),
+                    None if extended.has_lost(ours.header.epoch, ours.header.height) => {}
+                    None => ancestor = ancestor.or(Some(ours)),
+                }
+            }
+        }
+        writes.extend(ancestor.map(|ours| Write::FindFallbacks(Jump::new(ours, snapshot))));
+        writes
     }
 
     /// Our epoch chain, with the snapshot's later epochs. `None` if the two have forked.
@@ -574,17 +583,6 @@ impl Replica {
         (!is_forked).then_some(extended)
     }
 
-    /// Whether nobody may have the bytes of the versions in a state that was copied from this chain.
-    fn may_lack_bytes(&self, ctx: &Ctx, extended: &EpochChain) -> bool {
-        // A recovery may go on from a follower's state, which comes with few of its bytes.
-        let is_fenced = self.pbft.state().fenced;
-        let mut later = extended.committees().iter().filter(|it| it.epoch > self.blocks.last().header.epoch);
-        match self.catch_up.copy_lacks_content {
-            true => is_fenced || later.any(|it| it.is_provisional),
-            false => is_fenced && !self.holds_the_rings_key(ctx),
-        }
-    }
-
     /// Makes a snapshot our final state, and skips the blocks in between.
     pub(super) fn jump_to(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
         // More than f liars can fork a ring's epochs. That must not stop this server's other rings.
@@ -592,9 +590,7 @@ impl Replica {
             return ctx.rare(self.ring(), RareEvent::SawForkedEpochs);
         };
         self.set_aside_what_is_cut_by(ctx, &extended);
-        let may_lack_bytes = self.may_lack_bytes(ctx, &extended);
-        self.catch_up.copy_lacks_content = false;
-        self.set_aside(ctx, |ours| skipped(ours, snapshot, may_lack_bytes));
+        self.set_aside(ctx, |ours| Dropped::beside(ours, snapshot));
         let lost = self.set_aside_what_is_lost_to(ctx, Branch { epoch_chain: &extended, ..snapshot.into() });
         self.membership.settled.extend(lost);
         // The candidates were built on the old state. Some may be prepared, so they are kept and executed again
@@ -613,9 +609,4 @@ impl Replica {
         self.settle_all(ctx);
         self.publish(ctx, Vec::new());
     }
-}
-
-/// What a jump to the snapshot would lose of our state.
-fn skipped(ours: Branch, snapshot: &Snapshot, may_lack_bytes: bool) -> Option<Box<Dropped>> {
-    Dropped::beside(ours, snapshot).or_else(|| may_lack_bytes.then(|| Dropped::replaced(ours, snapshot)))
 }

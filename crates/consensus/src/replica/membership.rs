@@ -195,7 +195,6 @@ impl Replica {
             }
             Count::Withdrawn { has_content } => (None, has_content),
             Count::Shortfall(shortfall) => return self.membership.shortfall = shortfall,
-            Count::CopyLacks => return self.catch_up.copy_lacks_content = true,
         };
         match self.membership.inventory {
             // Content that we had no room for is not gone.

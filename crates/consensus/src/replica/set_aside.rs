@@ -20,11 +20,16 @@ impl Replica {
     }
 
     /// The states that may have confirmed saves, the highest first. The last is the final state, if there is one.
-    pub(super) fn voted_states(&self) -> Vec<Branch<'_>> {
+    pub fn voted_states(&self) -> Vec<Branch<'_>> {
         let above = self.held_locks().filter_map(|lock| self.blocks.executed(&lock.header.hash()));
         let all = above.chain(self.blocks.certificate().map(|_| self.blocks.last()));
         all.map(|Executed { header, state, .. }| Branch { epoch_chain: &self.epoch_chain, header, state })
             .collect()
+    }
+
+    /// Whether a certificate covers this one of the [`Self::voted_states`]. A quorum has prepared any other.
+    pub fn is_final(&self, header: &Header) -> bool {
+        *header == self.blocks.last().header
     }
 
     /// Has the store copy out what `dropped` finds in each of the [`Self::voted_states`].

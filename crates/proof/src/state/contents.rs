@@ -3,10 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
+use super::latest::{Paths, Walk, Wanted};
 use super::schema::{PARTS_WITH_VERSIONS, Part, path_in_history, project_of, section, versions_of};
 use crate::content::Content;
 use crate::map::{MissingNode, Node};
 use crate::{Key, KeyRange, ProjectId, Version};
+
+/// How many entries [`State::all_versions`] reads at once.
+const PIECE: usize = 1024;
 
 /// Where a walk over a state's versions resumes. It may resume in a later state, but then misses the versions that
 /// were added before the bookmark. The default is the start.
@@ -65,6 +69,56 @@ impl State {
             versions.extend(latest.or(old).map(|path| (Key::new(project, path), version)));
         })?;
         Ok((versions, rest))
+    }
+
+    /// [`Self::versions`], from first to last. An error ends them.
+    pub fn all_versions(
+        &self,
+        range: &KeyRange,
+    ) -> impl Iterator<Item = Result<(Key, Version), MissingNode>> {
+        let mut next = Some(Bookmark::default());
+        let pieces = std::iter::from_fn(move || {
+            Some(match self.versions(range, &next.take()?, PIECE) {
+                Ok((versions, rest)) => {
+                    next = rest;
+                    Vec::from_iter(versions.into_iter().map(Ok))
+                }
+                Err(missing) => vec![Err(missing)],
+            })
+        });
+        pieces.flatten()
+    }
+
+    /// Visits the latest version of each file in the range that has changed since an ancestor of this state, and of some
+    /// files beside those. The cost follows the changes.
+    pub fn each_change(
+        &self,
+        range: &KeyRange,
+        ancestor: &Self,
+        mut visit: impl FnMut(Key, Version),
+    ) -> Result<(), MissingNode> {
+        let mut earlier = ancestor.0.reader();
+        earlier.section_from(&[])?;
+        let wanted = Wanted::Since(earlier.serial());
+        let mut reader = self.0.reader();
+        let mut next_project = Some(range.start.project);
+        while let Some(least) = next_project
+            && let Some((name, _)) = reader.section_from(&section(least, Part::Rights))?
+            && let Some(project) = project_of(&name).filter(|project| range.meets(*project))
+        {
+            let prefix = Key::new(project, "");
+            let mut walk =
+                Walk::new(&mut reader, Paths { prefix: &prefix, from: "", end: None }, wanted, wanted)?;
+            while walk.place(&mut reader)?.is_some() {
+                let Some((path, version)) = walk.take(&mut reader)? else { continue };
+                let key = Key::new(project, path);
+                if range.contains(&key) {
+                    visit(key, version);
+                }
+            }
+            next_project = project.0.checked_add(1).map(ProjectId);
+        }
+        Ok(())
     }
 
     /// Whether the state holds anything of any project.

@@ -29,6 +29,13 @@ impl State {
         })
     }
 
+    /// The register's entries for all the projects in this range.
+    pub fn registered_projects(&self, range: &KeyRange) -> Lookup<Vec<RegisteredProject>> {
+        let changes = self.change();
+        let projects = self.projects_where(range, |_, _| Ok(true))?;
+        projects.into_iter().map(|project| changes.registered(project)).collect()
+    }
+
     /// The register's entries for the projects in this range that have had a snapshot, and are or were closed.
     pub fn closed_with_snapshots(&self, range: &KeyRange) -> Lookup<Vec<RegisteredProject>> {
         let changes = self.change();

@@ -16,7 +16,7 @@ mod supply;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_machine::{Action, Dropped, Instant, Pinned, RareEvent, Refilled, Snapshot, Ticket, Write};
+use keel_machine::{Action, Instant, Pinned, RareEvent, Refilled, Snapshot, Ticket, Write};
 use keel_proof::state::State;
 use keel_proof::{Blob, Epoch, EpochChain, Hash, Header, Height, Invalid, RingId, ServerId};
 use keel_wire::admin::{Copying, Space};
@@ -178,11 +178,11 @@ impl Transfer {
     /// Checkpoints the copied state, if it has this root.
     ///
     /// ⚠ Rule F6: what it displaces is set aside first. The store keeps that order, and stops if the first fails.
-    pub fn store(&mut self, ctx: &mut Ctx, root: Hash, displaced: impl IntoIterator<Item = Dropped>) {
+    pub fn store(&mut self, ctx: &mut Ctx, root: Hash, displaced: Vec<Write>) {
         if let Stage::Ready { snapshot, .. } = &self.stage
             && snapshot.certificate.header.root == root
         {
-            ctx.out.extend(displaced.into_iter().map(|it| Action::Write(Write::SetAside(it.into()))));
+            ctx.out.extend(displaced.into_iter().map(Action::Write));
             self.stage = Stage::Storing(snapshot.clone(), ctx.checkpoint(snapshot.clone()));
         }
     }

@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use keel_machine::{Disk, Kept, Lease, Leases, Lookup, Provenance, Recovered, Snapshot, Space, Write};
+use keel_machine::{
+    Disk, Fallback, Kept, Lease, Leases, Lookup, Provenance, Recovered, Snapshot, Space, Write,
+};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MissingNode, Node, NodeSource};
 use keel_proof::{Blob, Directory, Epoch, Hash, Height, Key, RingId, Time, Verifier, VersionNumber};
@@ -66,6 +68,7 @@ struct Contents {
     scrubbed: Option<Blob>,
     /// The versions that were set aside, each with its content if that was one chunk on this disk.
     set_aside: BTreeMap<(Key, VersionNumber), Option<Blob>>,
+    fallbacks: BTreeMap<Hash, Fallback>,
     /// For [`Provenance`]: how often the machine has lost its memory or the log a record, and whether that memory shows
     /// a loss.
     streak: u64,
@@ -176,6 +179,11 @@ impl SimulatedDisk {
         if let Write::SetAside(dropped) = write {
             return self.copy_out(dropped);
         }
+        if let Write::FindFallbacks(jump) = write {
+            let reader = self.swap_reader(Reader::Prefetch);
+            jump.each_fallback(self, |fallback| self.apply(&Write::KeepFallback(fallback.into())));
+            self.swap_reader(reader);
+        }
         let contents = &mut *self.contents.lock();
         match write {
             Write::Record(_) | Write::Mark | Write::Forget | Write::Shred | Write::Adopt(_) => {}
@@ -203,7 +211,11 @@ impl SimulatedDisk {
                 contents.cache.truncate(CACHED_CHUNKS - 1);
                 contents.cache.push_front((*id, bytes.clone()));
             }
-            Write::BeginCopy(_) | Write::SetAside(_) => {}
+            Write::BeginCopy(_) | Write::SetAside(_) | Write::FindFallbacks(_) => {}
+            Write::KeepFallback(fallback) => {
+                _ = contents.fallbacks.insert(fallback.id(), (**fallback).clone())
+            }
+            Write::DropFallback(id) => _ = contents.fallbacks.remove(id),
             Write::Scrubbed(note) => contents.scrubbed = Some(note.clone()),
             Write::Abandon(ring) => {
                 contents.nodes.retain(|(of, _), _| of != ring);
@@ -231,8 +243,13 @@ impl SimulatedDisk {
             self.contents.lock().set_aside.entry((key, version.number)).or_insert(bytes);
         }
         if dropped.is_unlisted {
-            let listed =
-                Vec::from_iter(dropped.all_versions().flatten().filter_map(|(_, it)| Some(it.content?.root)));
+            let listed = Vec::from_iter(
+                dropped
+                    .state
+                    .all_versions(&dropped.range)
+                    .flatten()
+                    .filter_map(|(_, it)| Some(it.content?.root)),
+            );
             let Contents { chunks, unlisted, .. } = &mut *self.contents.lock();
             let in_range = chunks.keys().filter(|id| dropped.range.meets(id.project));
             unlisted.extend(in_range.map(|id| id.hash).filter(|hash| !listed.contains(hash)));
@@ -242,6 +259,16 @@ impl SimulatedDisk {
 
     pub fn set_aside_chunks(&self) -> Vec<Hash> {
         self.contents.lock().unlisted.clone()
+    }
+
+    /// Whether the disk has this version as a fallback, with all its bytes.
+    pub fn has_fallback(&self, key: &Key, number: VersionNumber) -> bool {
+        let is_it = |it: &&Fallback| it.key == *key && it.version.number == number;
+        let content = self.contents.lock().fallbacks.values().find(is_it).and_then(|it| it.version.content);
+        let reader = self.swap_reader(Reader::Prefetch);
+        let is_whole = content.is_some_and(|content| keel_machine::is_whole(self, key.project, content));
+        self.swap_reader(reader);
+        is_whole
     }
 
     pub fn set_aside_version(&self, key: &Key, number: VersionNumber) -> Option<Blob> {
@@ -345,6 +372,7 @@ impl SimulatedDisk {
             Damage::Index => {
                 contents.nodes.clear();
                 contents.checkpoints.clear();
+                contents.fallbacks.clear();
                 let lost = Some(Leases::default().with(Lease::Firm(Kept::LOST_LEASE)));
                 contents
                     .chunks
@@ -442,6 +470,11 @@ impl Disk for SimulatedDisk {
         self.contents.lock().count_content_read();
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         self.contents.lock().chunks.range(range).take(limit).map(|(id, chunk)| (*id, chunk.kept())).collect()
+    }
+
+    fn fallbacks_after(&self, after: Option<Hash>, limit: usize) -> Option<Vec<Fallback>> {
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        Some(self.contents.lock().fallbacks.range(range).take(limit).map(|(_, it)| it.clone()).collect())
     }
 
     fn scrubbed(&self) -> Option<Blob> {

@@ -277,6 +277,16 @@ impl Sim {
         self.hosts[server.0 as usize].disk.set_aside_version(key, number)
     }
 
+    /// Whether the server keeps this older version whole, for want of a later one (rule F10).
+    pub fn has_fallback(
+        &self,
+        server: ServerId,
+        key: &keel_proof::Key,
+        number: keel_proof::VersionNumber,
+    ) -> bool {
+        self.hosts[server.0 as usize].disk.has_fallback(key, number)
+    }
+
     pub fn has_set_anything_aside(&self, server: ServerId) -> bool {
         keel_machine::Disk::set_aside(&self.hosts[server.0 as usize].disk) > 0
     }

@@ -6,6 +6,7 @@ mod backdating_leader;
 mod catalog_joiner_ahead;
 mod catalog_lost_handover;
 mod cut_off;
+mod fallbacks;
 mod fetches;
 mod full_disks;
 mod lapses;

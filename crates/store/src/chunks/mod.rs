@@ -14,7 +14,7 @@ use keel_proof::content::ChunkId;
 pub use cache::Cache;
 pub use cache_sweep::CacheSweep;
 pub use kept::{Compactor, Kept, Packed, Packer};
-pub use pack::Place;
+pub use pack::{Place, each_label};
 pub use pins::Pins;
 pub use table::PackTable;
 

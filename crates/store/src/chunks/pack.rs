@@ -139,6 +139,23 @@ impl Labels {
     }
 }
 
+/// Visits every chunk of a pack that has an intact label, and writes nothing.
+pub fn each_label(path: &Path, mut visit: impl FnMut(ChunkId, Place)) -> io::Result<()> {
+    let mut labels = Labels::new(0, path, 0)?;
+    loop {
+        let at = labels.at;
+        match labels.next() {
+            Ok(Some((id, place))) => visit(id, place),
+            Ok(None) => return Ok(()),
+            Err(_) => {
+                let (tail, _) = crate::device::read_around_damage(&File::open(path)?, at..u32::MAX.into())?;
+                scan(0, at as u32, &tail).into_iter().for_each(|(id, place)| visit(id, place));
+                return Ok(());
+            }
+        }
+    }
+}
+
 /// Finds every intact chunk in `tail`, which starts at `offset` of its pack. Damaged bytes are skipped.
 pub fn scan(pack: u64, offset: u32, tail: &[u8]) -> Vec<(ChunkId, Place)> {
     let (mut found, mut at) = (Vec::new(), 0);

@@ -61,6 +61,11 @@ impl Folder {
         Ok(Self { path, owner, device, open: None })
     }
 
+    /// For reading only. The folder stays as it is.
+    pub fn existing(path: PathBuf, owner: PublicKey) -> Self {
+        Self { path, owner, device: Device::default(), open: None }
+    }
+
     fn file(&mut self, name: u64) -> io::Result<&File> {
         let file = match self.open.take() {
             Some((open, file)) if open == name => file,

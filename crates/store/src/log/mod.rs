@@ -31,6 +31,7 @@ pub use files::Files;
 pub(crate) use files::Folder;
 pub use memory::MemoryFiles;
 pub use recovery::Contents;
+pub(crate) use recovery::scan;
 
 use format::{FIRST_GROUP, Group, Header, PAGE, SCRATCH};
 

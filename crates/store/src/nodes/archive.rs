@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Instant;
 
-use keel_proof::Hash;
 use keel_proof::map::Node;
+use keel_proof::{Certificate, Hash};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
@@ -200,10 +200,7 @@ impl Archive {
         if new.is_empty() {
             return Ok(());
         }
-        let writer = match &mut *open {
-            Some(writer) => writer,
-            none => none.insert(self.create_segment()?),
-        };
+        let writer = self.open_segment(&mut open)?;
         let number = writer.number;
         self.places.add(writer.append(&new)?, number);
         if u64::from(writer.table.length)
@@ -214,6 +211,18 @@ impl Archive {
             *open = None;
         }
         Ok(())
+    }
+
+    /// Call it before the nodes of that certificate's state are appended, so that no copy of the folder has them without it.
+    pub fn append_certificate(&self, certificate: &Certificate) -> io::Result<()> {
+        self.open_segment(&mut self.writer.lock())?.append_certificate(certificate)
+    }
+
+    fn open_segment<'a>(&self, open: &'a mut Option<Writer>) -> io::Result<&'a mut Writer> {
+        match open {
+            Some(writer) => Ok(writer),
+            none => Ok(none.insert(self.create_segment()?)),
+        }
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -5,7 +5,7 @@ mod archive;
 mod collector;
 mod places;
 mod run;
-mod segment;
+pub mod segment;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;

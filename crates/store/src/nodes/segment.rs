@@ -2,11 +2,13 @@
 //! made it. Once it is synced for the last time, a table of its nodes is written beside it.
 //!
 //! ```text
-//! segment = (size:u32 tag:u64 node)*
+//! segment = (size:u32 tag:u64 node | size:u32 "keelcert" certificate)*
 //! table   = checksum:[u8; 32] length:u32 newest:u64 count:u32 (tag:u64 offset:u32 size:u32)*
 //! ```
 //!
 //! A table only spares a restart from reading the whole segment. It can be rebuilt, so it is never synced.
+//!
+//! A server never reads the certificates. They prove the states of a backup whose list of checkpoints was copied at another time.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -14,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::map::Node;
-use keel_proof::{Hash, encode};
+use keel_proof::{Certificate, Hash, encode};
 
 use crate::device::{self, Device};
 
@@ -56,6 +58,8 @@ pub struct Writer {
 }
 
 impl Tag {
+    pub const CERTIFICATE: Self = Self(*b"keelcert");
+
     pub fn of(hash: &Hash) -> Self {
         Self(*hash.0.first_chunk().expect("a hash has eight bytes"))
     }
@@ -87,15 +91,11 @@ impl Table {
     }
 
     fn scan(segment: &[u8]) -> Self {
-        let (mut table, mut rest) = (Self { length: segment.len() as u32, ..Self::default() }, segment);
-        while let Ok((size @ 1.., tag)) = <(u32, Tag)>::deserialize(&mut rest)
-            && let Some((bytes, after)) = rest.split_at_checked(size as usize)
-        {
-            let label = Label { tag, offset: (segment.len() - rest.len()) as u32, size };
+        let mut table = Self { length: segment.len() as u32, ..Self::default() };
+        for (label, bytes) in frames(segment) {
             if let Some(node) = label.decode(bytes.to_vec()) {
                 table.add(label, &node);
             }
-            rest = after;
         }
         table
     }
@@ -138,6 +138,14 @@ impl Writer {
         Ok(&self.table.labels[before..])
     }
 
+    pub fn append_certificate(&mut self, certificate: &Certificate) -> io::Result<()> {
+        let bytes = encode(certificate);
+        let frame = [encode(&(bytes.len() as u32, Tag::CERTIFICATE)), bytes].concat();
+        self.table.length += frame.len() as u32;
+        self.is_synced = false;
+        self.unless_failed(|mut file| file.write_all(&frame))
+    }
+
     pub fn sync(&mut self, device: Device) -> io::Result<()> {
         if !self.is_synced {
             self.unless_failed(|file| device.sync(file))?;
@@ -156,6 +164,16 @@ impl Writer {
             None => change(&self.file).inspect_err(|error| self.failure = Some(error.kind())),
         }
     }
+}
+
+/// What a segment holds, unchecked, up to the first size that is damaged.
+pub fn frames(segment: &[u8]) -> impl Iterator<Item = (Label, &[u8])> {
+    let mut rest = segment;
+    std::iter::from_fn(move || {
+        let (size, tag) = <(u32, Tag)>::deserialize(&mut rest).ok().filter(|(size, _)| *size > 0)?;
+        let label = Label { tag, offset: (segment.len() - rest.len()) as u32, size };
+        Some((label, rest.split_off(..size as usize)?))
+    })
 }
 
 pub fn remove(segment: &Path) -> io::Result<()> {

@@ -252,7 +252,8 @@ fn a_lost_table_costs_nothing_and_a_damaged_node_only_itself() {
     };
     let mut files = files_in(&server.path("nodes"));
     files.sort();
-    scribble(&files[0], 100);
+    let certificate = u32::from_le_bytes(*fs::read(&files[0]).unwrap().first_chunk().unwrap());
+    scribble(&files[0], 12 + u64::from(certificate) + 100);
     fs::remove_file(files[0].with_extension("table")).unwrap();
     let running = server.start();
     let lost = |(hash, _): &&(Hash, _)| running.store.disk().nodes(RING).node(hash).is_err();

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use keel_admin::EvidenceFile;
 use keel_admin::words::charge;
 use keel_client::Profile;
-use keel_proof::{DirectoryFile, Document, Evidence};
+use keel_proof::{Directory, DirectoryFile, Document, Evidence};
 use serde_json::json;
 
 use super::admin_ctx::AdminCtx;
@@ -56,11 +56,16 @@ pub async fn run(command: &Command, open: impl AsyncFnOnce() -> Result<AdminCtx>
     admin_ctx.user_ctx.show(lines)
 }
 
-fn check(file: &Path, cluster: Option<&Path>) -> Result<()> {
-    let directory = match cluster {
+/// What a check with no network goes by: this founding.keel, or else the profile's.
+pub fn trusted_directory(cluster: Option<&Path>) -> Result<Directory> {
+    Ok(match cluster {
         Some(cluster) => files::read::<DirectoryFile>(cluster)?.open()?,
         None => Profile::open(Profile::usual_place()?)?.directory().clone(),
-    };
+    })
+}
+
+fn check(file: &Path, cluster: Option<&Path>) -> Result<()> {
+    let directory = trusted_directory(cluster)?;
     let checked = files::read::<EvidenceFile>(file)?.check(&directory);
     let evidence = checked.with_context(|| format!("{} proves nothing", file.display()))?;
     say!("Proven, for cluster {}:\n{}", directory.cluster, charge(&directory, &evidence));

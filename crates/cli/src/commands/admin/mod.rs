@@ -25,6 +25,7 @@ mod ok_to_stop;
 mod projects;
 mod reconcile;
 mod recover;
+mod salvage;
 mod seats;
 mod server_names;
 mod signer_files;
@@ -93,6 +94,7 @@ pub enum Job {
     Recover(recover::Args),
     /// After a recovery that may have lost saves: check the users, and open the plain projects to their members again.
     Confirm,
+    Salvage(salvage::Args),
     #[command(subcommand)]
     Evidence(evidence::Command),
 }
@@ -139,6 +141,7 @@ async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<E
         Job::Announce => seats::announce(&admin_ctx().await?).await,
         Job::Recover(args) => recover::run(&mut admin_ctx().await?, args).await,
         Job::Confirm => confirm::run(&admin_ctx().await?).await,
+        Job::Salvage(args) => salvage::run(args),
         Job::Evidence(command) => evidence::run(command, admin_ctx).await,
     };
     done.map(|()| ExitCode::SUCCESS)

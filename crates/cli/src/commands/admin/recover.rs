@@ -126,7 +126,8 @@ async fn await_content(admin_ctx: &AdminCtx, args: &Args, joiners: Joiners) -> R
     {
         say!(
             "{} lacks content.\n  The bytes of {versions} versions reached no new member. Unless a disk is full or a server \
-             that has them comes back, they are lost, and reading one says so.",
+             that has them comes back, they are lost, and reading one says so. `keel admin salvage --older` \
+             exports what an old member has in their place.",
             words::ring(directory, ring)
         );
     }

@@ -1,0 +1,115 @@
+//! `keel admin salvage` exports the files of a folder that no server uses.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::harness::{eventually, fails, succeeds};
+use crate::site_by_site::Installation;
+
+/// The hash, the name and the time of change of everything in the folder.
+pub fn fingerprint(folder: &Path) -> String {
+    let script = "find . -printf '%p %s %T@\\n' -type f -exec sha256sum {} ';'";
+    succeeds(Command::new("sh").args(["-c", script]).current_dir(folder))
+}
+
+/// Stops the server, and returns the folder into which its older versions have been exported.
+pub fn older_versions(cluster: &mut Installation, server: &str) -> PathBuf {
+    cluster.stop(server, Signal::KILL);
+    let to = format!("{server}.salvaged");
+    succeeds(&mut cluster.admin(&["salvage", server, "--older", "--to", &to]));
+    cluster.path(&to)
+}
+
+fn with_a_project() -> Installation {
+    let cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+    cluster
+}
+
+fn save(cluster: &Installation, address: &str, text: &str) {
+    fs::write(cluster.path("f"), text).unwrap();
+    succeeds(&mut cluster.keel("una", &["cp", "f", address, "--metadata", "sample=REEF-42"]));
+}
+
+fn large_text() -> String {
+    String::from_iter((0..500_000).map(|it| format!("{it} ")))
+}
+
+#[test]
+fn a_folder_gives_every_confirmed_save_and_stays_as_it_is() {
+    let mut cluster = with_a_project();
+    succeeds(&mut cluster.keel("una", &["project", "create", "q", "--private", "--no-recovery-key"]));
+    // The others must sign every save.
+    cluster.stop("d-1", Signal::KILL);
+    let long_name = "n".repeat(300);
+    let large = large_text();
+    let files =
+        [("a/large", &*large), ("empty", ""), ("notes", "first"), ("notes", "second"), (&long_name, "long")];
+    for (path, text) in files {
+        save(&cluster, &format!("keel://p/{path}"), text);
+    }
+    save(&cluster, "keel://q/secret", &large);
+    save(&cluster, "keel://p/deleted", "gone");
+    succeeds(&mut cluster.keel("una", &["rm", "keel://p/deleted"]));
+    fails(&mut cluster.admin(&["salvage", "a-1"]), 1, "stop it");
+    ["a-1", "b-1", "c-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+
+    let before = fingerprint(&cluster.path("a-1"));
+    fails(&mut cluster.admin(&["salvage", "a-1", "--to", "a-1/data/out"]), 2, "outside");
+    fails(&mut cluster.admin(&["salvage", "a-1", "--project", "r"]), 2, "no state of a project r");
+    fails(&mut cluster.admin(&["salvage", "una"]), 2, "no server's folder");
+    assert!(succeeds(&mut cluster.admin(&["salvage", "a-1"])).contains("5 latest versions and 0 older"));
+    fails(&mut cluster.admin(&["salvage", "a-1"]), 1, "name another with --to");
+    assert!(
+        succeeds(&mut cluster.admin(&["salvage", "a-1/data", "--project", "q", "--to", "q"]))
+            .contains("1 latest")
+    );
+    assert_eq!(fingerprint(&cluster.path("a-1")), before);
+
+    let read = |name: &str| fs::read_to_string(cluster.path("salvaged").join(name)).unwrap();
+    assert!(read("latest/p/a/large") == large);
+    assert_eq!([read("latest/p/empty"), read("latest/p/notes")], ["", "second"]);
+    let list = read("versions.tsv");
+    let place_of =
+        |path: &str| list.lines().find(|it| it.contains(path)).unwrap().rsplit('\t').next().unwrap();
+    assert_eq!(read(place_of(&long_name)), "long");
+    assert!(read("labels.tsv").contains("sample\tREEF-42"));
+    let sealed = format!("salvaged/{}", place_of("secret"));
+    assert!(succeeds(&mut cluster.keel("una", &["project", "decrypt", &sealed])) == large);
+}
+
+/// The backup has no list of checkpoints, no index and no log that would lead to its map.
+#[test]
+fn a_backup_of_only_nodes_and_packs_gives_its_files_if_their_certificates_are_true() {
+    let cluster = with_a_project();
+    let large = large_text();
+    save(&cluster, "keel://p/f", &large);
+    let sh = |script: &str| {
+        Command::new("sh").args(["-c", script]).current_dir(cluster.path("")).status().unwrap()
+    };
+    let salvaged = cluster.path("salvaged/latest/p/f");
+    eventually("a checkpoint has the file", || {
+        sh("rm -rf backup salvaged; mkdir backup; cp -a a-1/data/nodes a-1/data/packs backup");
+        cluster.admin(&["salvage", "backup"]).output().unwrap();
+        fs::read(&salvaged).is_ok_and(|it| it == large.as_bytes())
+    });
+
+    let rings = fs::read_dir(cluster.path("backup/nodes")).unwrap();
+    for segment in rings.flat_map(|ring| fs::read_dir(ring.unwrap().path()).unwrap()) {
+        let path = segment.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        let tags = Vec::from_iter((0..bytes.len()).filter(|at| bytes[*at..].starts_with(b"keelcert")));
+        for at in tags {
+            let size = u32::from_le_bytes(*bytes[..at].last_chunk().unwrap()) as usize;
+            bytes[at + 8 + size - 20] ^= 1;
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    fails(&mut cluster.admin(&["salvage", "backup", "--to", "forged"]), 1, "can be proved");
+    assert!(!cluster.path("forged/latest").exists());
+}

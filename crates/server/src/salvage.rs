@@ -1,0 +1,217 @@
+//! Finds each ring's newest whole state in a data folder that no server is using.
+//!
+//! It needs no key and no network, and trusts nothing in the folder: a state counts only if a quorum's signatures lead to it
+//! from the cluster's founding. The vote log is replayed by the code that does so at a start.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_consensus::Consensus;
+use keel_machine::{Branch, Context, Disk, Recovered, Snapshot, TcpFeedback, Uplink};
+use keel_proof::catalog::{Project, Record};
+use keel_proof::state::State;
+use keel_proof::{Directory, EpochChain, Header, KeyRange, ProjectId, RingId, SecretKey, ServerId, Verifier};
+use keel_store::Checkpoint;
+use keel_store::salvage::Remains;
+
+use crate::Error;
+use crate::clock::Clock;
+
+/// So many of a ring's states are walked in search of a whole one. Damage to an old node spoils them all.
+const MOST_WALKED: usize = 8;
+
+pub struct Salvage {
+    pub remains: Arc<Remains>,
+    /// One for each ring that has any with a project. The newest is first.
+    pub states: Vec<SalvagedState>,
+    /// The rings of which the folder has something, and no state that can be proved and read.
+    pub stateless: Vec<RingId>,
+    /// The projects' names, as far as the folder has them.
+    pub names: BTreeMap<ProjectId, String>,
+}
+
+#[derive(Clone)]
+pub struct SalvagedState {
+    pub ring: RingId,
+    pub header: Header,
+    pub state: State,
+    pub range: KeyRange,
+    /// If not, a quorum has only prepared it. A client may have the certificate, or nobody.
+    pub is_certified: bool,
+    pub is_whole: bool,
+    /// Whether the folder knows of a later state, which is damaged.
+    pub is_superseded: bool,
+}
+
+impl Salvage {
+    /// See [`Remains::open`] for `content` and `scratch`.
+    pub fn open(
+        data: &Path,
+        content: &[PathBuf],
+        scratch: &Path,
+        directory: &Directory,
+    ) -> Result<Self, Error> {
+        let remains = Arc::new(Remains::open(data, content, scratch)?);
+        let ours = directory.cluster.to_string();
+        if let Some(theirs) = remains.cluster.clone().filter(|theirs| *theirs != ours) {
+            return Err(Error::OtherCluster { folder: data.into(), theirs, ours });
+        }
+        if !keel_consensus::can_read_log(&remains.records) {
+            return Err(Error::UnreadableLog(data.into()));
+        }
+        let mut found = BTreeMap::<RingId, Vec<SalvagedState>>::new();
+        found.extend(
+            remains.checkpoints.keys().chain(remains.certificates.keys()).map(|it| (*it, Vec::new())),
+        );
+        for state in proven_states(&remains, directory) {
+            found.entry(state.ring).or_default().push(state);
+        }
+        let mut salvage = Self { remains, states: Vec::new(), stateless: Vec::new(), names: BTreeMap::new() };
+        let mut projects = Vec::new();
+        for (ring, states) in found {
+            match newest_whole(states) {
+                Some(catalog) if ring == RingId::CATALOG => projects.extend(projects_in_catalog(&catalog)),
+                None if ring == RingId::CATALOG => {}
+                Some(found) if found.state.has_projects() == Ok(false) => {}
+                Some(found) => {
+                    let registered = found.state.registered_projects(&found.range).unwrap_or_default();
+                    projects.extend(registered.into_iter().filter_map(|it| Some(it.claim?.1)));
+                    salvage.states.push(found);
+                }
+                None => salvage.stateless.push(ring),
+            }
+        }
+        salvage.names = names_of(projects);
+        salvage.states.sort_by_key(|it| Reverse(it.header.time));
+        Ok(salvage)
+    }
+}
+
+impl SalvagedState {
+    fn new(Branch { epoch_chain, header, state }: Branch, is_certified: bool) -> Self {
+        let ring = epoch_chain.ring();
+        // A child ring's first state is its parent's.
+        let range = if header.ring == ring { &header.range } else { &epoch_chain.committee().range };
+        Self {
+            ring,
+            header: header.clone(),
+            state: state.clone(),
+            range: range.clone(),
+            is_certified,
+            is_whole: false,
+            is_superseded: false,
+        }
+    }
+}
+
+/// Those of the vote log, of the checkpoints, and of the certificates among the nodes.
+fn proven_states(remains: &Arc<Remains>, directory: &Directory) -> Vec<SalvagedState> {
+    let verifier = Verifier::default();
+    let nodes = |ring| remains.nodes(ring);
+    let snapshots =
+        Checkpoint::verify_all(remains.checkpoints.clone(), directory, &verifier, nodes, |_, _| false);
+    let mut directory = directory.clone();
+    for catalog in snapshots.iter().filter(|it| it.ring() == RingId::CATALOG) {
+        catalog.state.layout().into_iter().flatten().for_each(|record| directory.amend(record));
+    }
+    let mut chains = BTreeMap::from_iter(snapshots.iter().map(|it| (it.ring(), it.epoch_chain.clone())));
+    let mut states = Vec::from_iter(snapshots.iter().map(|it| SalvagedState::new(it.into(), true)));
+
+    let replayed = replay(remains, &directory, snapshots);
+    for (branch, is_final) in replayed.voted_states() {
+        chains.insert(branch.epoch_chain.ring(), branch.epoch_chain.clone());
+        states.push(SalvagedState::new(branch, is_final));
+    }
+    for ring in remains.certificates.keys() {
+        if let Some(epoch_chain) = chains.remove(ring).or_else(|| directory.epoch_chain(*ring)) {
+            states.extend(certified_among_nodes(remains, &epoch_chain, &verifier));
+        }
+    }
+    states
+}
+
+/// The consensus part as the folder's server would have it after a start. Its actions are never carried out.
+fn replay(remains: &Arc<Remains>, directory: &Directory, mut snapshots: Vec<Snapshot>) -> Consensus {
+    snapshots.retain(|it| has_root(&it.state));
+    let mut servers = directory.servers.values().chain(directory.departed.values());
+    let me = servers.find(|it| Some(it.identity) == remains.server).map_or(ServerId(u32::MAX), |it| it.id);
+    let context = Context {
+        me,
+        identity: SecretKey::from_seed(keel_net::entropy().0),
+        directory: Arc::new(directory.clone()),
+        verifier: Verifier::default(),
+        disk: remains.clone(),
+        uplink: Uplink::new(TcpFeedback::default()),
+        entropy: keel_net::entropy(),
+        sign_time: Duration::ZERO,
+        sync_time: Duration::ZERO,
+    };
+    let recovered = Recovered { snapshots, records: remains.records.clone(), ..Recovered::default() };
+    Consensus::new(context, &recovered, Clock::start().now())
+}
+
+/// The ring's newest such states that have their roots.
+fn certified_among_nodes(
+    remains: &Remains,
+    epoch_chain: &EpochChain,
+    verifier: &Verifier,
+) -> Vec<SalvagedState> {
+    let mut certificates = remains.certificates[&epoch_chain.ring()].clone();
+    certificates.retain(|it| !epoch_chain.has_lost(it.header.epoch, it.header.height));
+    certificates.sort_by_key(|it| Reverse((it.header.epoch, it.header.height)));
+    let states = certificates.into_iter().filter_map(|certificate| {
+        let state = State::stored(certificate.header.root, remains.nodes(epoch_chain.ring()));
+        let committee = epoch_chain.committee_at(certificate.header.epoch).filter(|_| has_root(&state))?;
+        let certificate = verifier.certificate(committee, certificate).ok()?;
+        Some(SalvagedState::new(Branch { epoch_chain, header: &certificate.header, state: &state }, true))
+    });
+    states.take(MOST_WALKED).collect()
+}
+
+fn has_root(state: &State) -> bool {
+    state.has_projects().is_ok()
+}
+
+/// If none is whole, the newest of which anything can be read.
+fn newest_whole(mut states: Vec<SalvagedState>) -> Option<SalvagedState> {
+    states.sort_by_key(|it| Reverse((it.header.epoch, it.header.height, it.is_certified)));
+    states.dedup_by_key(|it| it.header.root);
+    let newest = states.first()?.header.root;
+    states.retain(|it| has_root(&it.state));
+    let mut walked = states.iter().take(MOST_WALKED);
+    let whole = walked.find(|it| it.state.all_versions(&it.range).all(|version| version.is_ok()));
+    let chosen = whole.or(states.first())?;
+    Some(SalvagedState {
+        is_whole: whole.is_some(),
+        is_superseded: chosen.header.root != newest,
+        ..chosen.clone()
+    })
+}
+
+/// A ring's own register lacks the projects that the first rules founded.
+fn projects_in_catalog(catalog: &SalvagedState) -> impl Iterator<Item = Project> {
+    let versions = catalog.state.all_versions(&catalog.range).flatten();
+    versions.filter_map(|(_, version)| match Record::from_metadata(&version.metadata)? {
+        Record::Project(project) => Some(project),
+        _ => None,
+    })
+}
+
+/// A name that several projects have had is followed by the id.
+fn names_of(projects: Vec<Project>) -> BTreeMap<ProjectId, String> {
+    let mut ids = BTreeMap::<String, Vec<ProjectId>>::new();
+    for project in projects {
+        ids.entry(project.name).or_default().push(project.id);
+    }
+    let mut names = BTreeMap::new();
+    for (name, ids) in ids {
+        let is_shared = ids.iter().any(|id| *id != ids[0]);
+        names.extend(
+            ids.iter().map(|id| (*id, if is_shared { format!("{name}~{id}") } else { name.clone() })),
+        );
+    }
+    names
+}

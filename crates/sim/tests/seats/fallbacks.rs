@@ -1,0 +1,177 @@
+//! Rule F10: a member never frees a file's older bytes while it lacks those of the version that replaced them, unless they
+//! were erased.
+
+use keel_proof::{Condition, Op, ServerId, Setting, VersionNumber};
+use keel_sim::{Ask, Sim};
+
+use crate::{LARGE, cluster, save, secs, servers};
+
+const SURVIVOR: ServerId = ServerId(0);
+const FIRST: VersionNumber = VersionNumber(1);
+
+/// Larger than all else on a disk together, so that the disk's use shows whether it is kept.
+const OLD_BYTES: usize = 3_000_000;
+
+/// The project's owner asks for this.
+fn administer(sim: &mut Sim, path: &str, op: Op) {
+    let outcome = sim.call(0, Ask::Administer(sim.file(path), op)).outcome();
+    assert!(outcome.is_some_and(|it| it.is_applied()), "{outcome:?}");
+}
+
+fn keep_versions(sim: &mut Sim, count: Option<u64>) {
+    administer(sim, "", Op::Configure(vec![Setting::KeepVersions(count)]));
+}
+
+/// Every member has the file's first version.
+fn with_a_first_version(spares: impl IntoIterator<Item = u16>) -> Sim {
+    let mut sim = cluster(1, spares);
+    sim.run_for(secs(3));
+    assert_eq!(save(&mut sim, 1, OLD_BYTES), FIRST);
+    sim.run_for(secs(3));
+    sim
+}
+
+/// The survivor has its key, and was only off during the second save, and during `meanwhile`. It is still off.
+fn with_a_lagging_survivor(meanwhile: impl FnOnce(&mut Sim)) -> Sim {
+    let mut sim = with_a_first_version(1..4);
+    sim.kill(SURVIVOR);
+    save(&mut sim, 1, LARGE);
+    meanwhile(&mut sim);
+    sim.run_for(secs(100));
+    sim
+}
+
+fn expire(sim: &mut Sim) {
+    keep_versions(sim, Some(0));
+}
+
+/// It takes minutes, since the members search three times for what nobody has. It may end by saying so.
+fn recover(sim: &mut Sim, lost: Vec<ServerId>) -> bool {
+    let job = sim.operate(async move |operator| keel_sim::recover(&operator, &lost).await);
+    sim.finish(&job, secs(360)).expect("the job ends").is_ok()
+}
+
+/// Only the survivor and the followers are left.
+fn lose_the_others(sim: &mut Sim) {
+    servers(1..4).into_iter().for_each(|server| sim.kill(server));
+    sim.start(SURVIVOR);
+    assert!(recover(sim, servers(1..4)));
+}
+
+/// Gives the collector its time, and then tells whether these servers keep the first version.
+#[track_caller]
+fn keep_the_first_version(sim: &mut Sim, keepers: &[ServerId]) -> bool {
+    let is_freed = |sim: &Sim, server| sim.disk_used(server) < OLD_BYTES as u64;
+    let are_freed = sim.run_until(secs(800), |sim| keepers.iter().all(|it| is_freed(sim, *it)));
+    for server in keepers {
+        assert_eq!(sim.has_fallback(*server, &sim.file("file"), FIRST), !are_freed, "on s{server}");
+        assert!(!sim.has_set_anything_aside(*server));
+    }
+    !are_freed
+}
+
+/// Members are put back to before a split. The recovery goes on from the followers' states, whose later save has no bytes.
+#[test]
+fn a_backups_version_stays_in_whichever_ring_has_split_off_with_it() {
+    for splits in [&["a"][..], &["a", "b", "z"]] {
+        let mut sim = with_a_first_version([]);
+        expire(&mut sim);
+        let backups = [0, 1, 2, 3].map(|id| sim.back_up(ServerId(id)));
+        splits.iter().for_each(|at| crate::leavers::split_at(&mut sim, at));
+        save(&mut sim, 1, LARGE);
+        sim.run_for(secs(14));
+        backups.iter().for_each(|backup| sim.roll_back(backup));
+        servers(0..4).into_iter().for_each(|server| sim.start(server));
+        sim.run_for(secs(8));
+        assert!(recover(&mut sim, Vec::new()));
+        assert!(keep_the_first_version(&mut sim, &servers(0..4)));
+    }
+}
+
+#[test]
+fn a_lagging_survivor_keeps_an_expired_version_only_if_the_later_one_has_no_bytes() {
+    for (lost, has_bytes) in [(servers(1..4), false), (servers(2..4), true)] {
+        let mut sim = with_a_lagging_survivor(expire);
+        lost.iter().for_each(|server| sim.kill(*server));
+        sim.start(SURVIVOR);
+        assert!(recover(&mut sim, lost));
+        assert_eq!(keep_the_first_version(&mut sim, &[SURVIVOR]), !has_bytes);
+    }
+}
+
+/// A start from the copy's checkpoint could not find the version, so it must be noted before that is stored.
+#[test]
+fn a_lagging_survivor_notes_its_version_before_it_stores_the_copy() {
+    let mut sim = with_a_lagging_survivor(expire);
+    servers(1..4).into_iter().for_each(|server| sim.kill(server));
+    sim.start(SURVIVOR);
+    sim.stall_checkpoints(SURVIVOR, secs(3600));
+    let job = sim.operate(async move |operator| keel_sim::recover(&operator, &servers(1..4)).await);
+    _ = sim.finish(&job, secs(160));
+    assert!(sim.has_fallback(SURVIVOR, &sim.file("file"), FIRST));
+}
+
+#[test]
+fn a_nearly_full_survivor_keeps_its_version_too() {
+    let mut sim = with_a_lagging_survivor(expire);
+    sim.fill_disk(SURVIVOR);
+    lose_the_others(&mut sim);
+    assert!(keep_the_first_version(&mut sim, &[SURVIVOR]));
+}
+
+/// Rule R6 lets it take the state. The only other member that is left has lost its content.
+#[test]
+fn a_survivor_that_took_a_state_without_its_content_before_the_recovery_keeps_its_version() {
+    let mut sim = with_a_lagging_survivor(expire);
+    servers(1..4).into_iter().for_each(|server| sim.kill(server));
+    sim.drop_chunks(ServerId(1));
+    servers(0..2).into_iter().for_each(|server| sim.start(server));
+    sim.run_for(secs(30));
+    recover(&mut sim, servers(2..4));
+    assert!(keep_the_first_version(&mut sim, &[SURVIVOR]));
+}
+
+/// No state is copied, and no ring is recovered.
+#[test]
+fn members_that_all_lose_a_versions_bytes_keep_the_one_before_it_when_that_expires() {
+    let mut sim = with_a_first_version([]);
+    let bytes = vec![7; 100];
+    let chunk =
+        keel_proof::content::ChunkId { project: sim.projects[0], hash: keel_proof::Hash::of_bytes(&bytes) };
+    sim.call(1, Ask::Save(sim.file("file"), bytes.into(), Condition::Always));
+    sim.run_for(secs(60));
+    for server in sim.shape.servers() {
+        sim.kill(server);
+        sim.drop_chunk(server, chunk);
+    }
+    sim.shape.servers().into_iter().for_each(|server| sim.start(server));
+    sim.run_for(secs(20));
+    expire(&mut sim);
+    assert!(keep_the_first_version(&mut sim, &servers(0..4)));
+}
+
+#[test]
+fn a_version_stays_through_longer_limits_and_a_restart_and_goes_once_its_file_is_saved_again() {
+    let mut sim = with_a_lagging_survivor(expire);
+    lose_the_others(&mut sim);
+    keep_versions(&mut sim, None);
+    sim.cut_power(SURVIVOR);
+    sim.start(SURVIVOR);
+    assert!(keep_the_first_version(&mut sim, &[SURVIVOR]));
+    save(&mut sim, 0, 100);
+    assert!(!keep_the_first_version(&mut sim, &[SURVIVOR]));
+}
+
+#[test]
+fn an_erased_version_is_not_kept_whether_it_was_erased_before_the_loss_or_after() {
+    let erase = |sim: &mut Sim| administer(sim, "file", Op::Erase(FIRST));
+    let mut before = with_a_lagging_survivor(erase);
+    lose_the_others(&mut before);
+    assert!(!keep_the_first_version(&mut before, &[SURVIVOR]));
+
+    let mut after = with_a_lagging_survivor(|_| {});
+    lose_the_others(&mut after);
+    assert!(after.has_fallback(SURVIVOR, &after.file("file"), FIRST));
+    erase(&mut after);
+    assert!(!keep_the_first_version(&mut after, &[SURVIVOR]));
+}
