@@ -387,3 +387,48 @@ fn a_killed_mount_says_that_it_may_save_a_file_again_whose_version_is_gone() {
         assert_eq!(*here.notices.lock(), [Notice::MaybeSavedAgain { path: "item".into() }]);
     });
 }
+
+#[test]
+fn two_new_files_are_one_if_their_bytes_and_modes_are_the_same() {
+    for (text, mode, saved) in [
+        ("same", 0o644, "f=same"),
+        ("some", 0o644, "f=same f.conflict=some"),
+        ("same", 0o600, "f=same f.conflict=same"),
+    ] {
+        with_seeds(10, async |store| {
+            let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+            let inode = here.make("f", New::File { mode, is_exclusive: false }).await.unwrap();
+            here.add(inode, text);
+            there.save("f", "same").await;
+            here.volume.close(inode, true);
+            assert_eq!(here.volume.sync(ROOT).await.is_ok(), saved == "f=same");
+            assert_eq!(listing(&store), saved);
+            assert_eq!(here.notices.lock().is_empty(), saved == "f=same");
+            assert_eq!(here.read("f").await.unwrap(), b"same");
+        });
+    }
+}
+
+#[test]
+fn a_rename_keeps_no_copy_of_a_new_file_with_its_own_bytes() {
+    with_seeds(10, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        here.save("draft", "same").await;
+        here.find("f").await.unwrap_err();
+        there.save("f", "same").await;
+        here.rename("draft", "f", true).await.unwrap();
+        assert_eq!((listing(&store), here.notices.lock().len()), ("f=same".into(), 0));
+    });
+}
+
+#[test]
+fn the_same_change_at_two_sites_is_a_conflict() {
+    with_seeds(10, async |store| {
+        let (here, there, inode) = two_sites(&store).await;
+        there.save("f", "+1").await;
+        here.add(inode, "+1");
+        here.volume.close(inode, true);
+        here.settle().await;
+        assert_eq!(listing(&store), "f=0+1 f.conflict=0+1");
+    });
+}

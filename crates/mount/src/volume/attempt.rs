@@ -205,6 +205,16 @@ impl Volume {
             let inode = state.pending.get(token).and_then(|entry| entry.inode);
             inode.is_some_and(|inode| state.tree.node(inode).is_ok_and(|node| node.is_for_locking))
         };
+        let is_a_new_file = change.replaces.is_none() && !change.is_removal && !change.path.ends_with('/');
+        if is_live
+            && is_a_new_file
+            && !is_for_locking
+            && matches!(job.stages[0].position, Position::At(_))
+            && let Some(Stored { number, content, .. }) =
+                self.find_alike(&change.path, &change.contents, change.attributes).await?
+        {
+            return Ok(Outcome::Saved { revision: change.revision, number, content });
+        }
         let theirs = if is_live && is_for_locking { self.remote.find(&change.path).await? } else { None };
         let theirs = theirs.filter(|it| it.path == change.path).and_then(|it| it.stored);
         Ok(Outcome::Overtaken { latest, is_live, theirs: theirs.filter(|it| it.number == latest) })

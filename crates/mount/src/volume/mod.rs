@@ -3,6 +3,7 @@
 //! Callers must do as the kernel does: change the names of one folder one at a time, pass only inodes that they hold, and
 //! run each call to its end.
 
+mod alike;
 mod attempt;
 mod early;
 mod files;

@@ -290,16 +290,21 @@ impl Volume {
     }
 
     async fn move_file(&self, rename: &Rename<'_>) -> Result<Moved> {
-        let (stored, mut may_go) = {
+        let (stored, mut may_go, is_new_name) = {
             let mut state = self.state.lock();
             let target = state.child_of_kind(rename.to.0, rename.to.1, false).ok();
-            let target = target.filter(|target| !state.is_behind(*target));
+            let is_behind = target.is_some_and(|target| state.is_behind(target));
+            let target = target.filter(|_| !is_behind);
             let node = state.tree.node(rename.inode)?;
             let is_shown = |target: &&Node| {
                 self.settings.recency == Recency::Fresh || rename.began >= target.is_news_until
             };
             let shown = target.and_then(|it| Some(state.tree.node(it).ok().filter(is_shown)?.stored?.number));
-            (node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?, shown)
+            (
+                node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?,
+                shown,
+                shown.is_none() && !is_behind,
+            )
         };
         let need = Need { as_of: rename.began, ..self.usual_need()? };
         self.outwait_locks(&rename.old_path, need).await?;
@@ -314,7 +319,15 @@ impl Volume {
             if is_live && !rename.may_replace {
                 return Err(Errno::EXIST.into());
             } else if is_live && may_go != Some(latest) {
-                may_go = self.keep_a_copy(&rename.new_path).await?;
+                let own =
+                    Contents::of(Some(Source { path: rename.old_path.clone(), content: stored.content }));
+                may_go = if is_new_name
+                    && let Some(alike) = self.find_alike(&rename.new_path, &own, stored.attributes).await?
+                {
+                    Some(alike.number)
+                } else {
+                    self.keep_a_copy(&rename.new_path).await?
+                };
                 continue;
             }
             let file = Renaming { replaces: Some(latest), ..rename.of(rename.old_path.clone(), stored)? };
