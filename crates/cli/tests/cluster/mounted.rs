@@ -137,7 +137,7 @@ fn a_refused_file_keeps_its_source_and_its_marker_back_through_a_kill_until_it_i
         keel verify keel://demo/reads; exits 3 'no such' keel cat keel://demo/done
         keel pending --skip-refused; soon keel cat keel://demo/done; exits 1 quota sync m
         keel project set demo --quota unlimited; keel unmount m; keel cat keel://demo/reads.gz | gzip -t
-        exits 3 'no such' keel cat keel://demo/reads"#);
+        exits 3 deleted keel cat keel://demo/reads"#);
 }
 
 #[test]
