@@ -73,3 +73,4 @@ Not timed: files that alternate between two rings, and two sites that write or r
 - Removing and making 50 files again took 7.5 s at first, since each waited for its removal, and that for the file before. The two now become one overwrite.
 - One run of 3,000 files took 6.2 s, when a failure cut the depth to 16 at once. Its cause was not traced. The depth is now halved.
 - The checker found that a renamed file's old name went before its new one came, and that a later state of the same attempt was taken for a colleague's save.
+- 1,000 more seeds of the old model then showed an older fault of readers, twice. A cached listing was confirmed by looking up its changed names, at different states, and so went backward. The folder is now listed again if it changed during those lookups.

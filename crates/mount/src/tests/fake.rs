@@ -106,6 +106,13 @@ impl Store {
         self.files.entry(to.into()).or_default().push(copy);
     }
 
+    /// At once, so that no mount has heard of it.
+    pub fn rename(&mut self, from: &str, to: &str) {
+        let [old, new] = [from, to].map(|path| VersionNumber(self.history(u64::MAX, path).len() as u64));
+        self.apply(vec![(to.into(), new, Next::CopyOf(from.into())), (from.into(), old, Next::Delete)])
+            .unwrap();
+    }
+
     /// The first state from this one on in which a folder had just these names.
     pub fn first_state_with(&self, from: u64, folder: &str, names: &[String]) -> Option<u64> {
         (from..=self.height).find(|height| {

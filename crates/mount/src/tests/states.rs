@@ -247,3 +247,19 @@ fn a_folder_with_a_path_that_no_disk_can_hold_is_not_empty() {
         assert_eq!(site.remove("d", true).await.map_err(|error| error.errno()), Err(Errno::NOTEMPTY));
     });
 }
+
+#[test]
+fn an_old_listing_is_not_confirmed_by_lookups_of_different_states() {
+    with_seeds(100, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        there.save("first", "x").await;
+        pass(1000).await;
+        assert_eq!(here.names("").await.unwrap(), ["first"]);
+        there.save("p", "x").await;
+        pass(1000).await;
+        there.rename("p", "q", true).await.unwrap();
+        pass(1000).await;
+        store.lock().rename("q", "p");
+        assert_eq!(here.names("").await.unwrap().len(), 2);
+    });
+}

@@ -152,11 +152,13 @@ impl Volume {
         if self.unknown_names(&self.state.lock(), inode, need)?.len() > FEW_LOOKUPS {
             self.state.lock().tree.folder_mut(inode)?.others.stamp = None;
         }
+        let mut may_be_old = true;
         loop {
             self.read_folder(inode, need, usize::MAX).await?;
-            let (listed, unknown) = {
+            let (began, listed, unknown) = {
+                let began = self.begin_reading(inode)?;
                 let state = self.state.lock();
-                (state.names_if_unmixed(inode)?, self.unknown_names(&state, inode, need)?)
+                (began, state.names_if_unmixed(inode)?, self.unknown_names(&state, inode, need)?)
             };
             let Some(listed) = listed else { continue };
             if unknown.is_empty() {
@@ -175,11 +177,22 @@ impl Volume {
                 self.when_known(inode, &name, need, is_as_listed).await
             });
             let checks: Vec<bool> = checks.buffer_unordered(FEW_LOOKUPS).try_collect().await?;
+            // Checks at several states can each agree with a listing that none of those states has.
+            if std::mem::take(&mut may_be_old) && self.has_changed_since(inode, &began, need).await? {
+                self.state.lock().tree.folder_mut(inode)?.others.stamp = None;
+                continue;
+            }
             let still_holds = checks.into_iter().all(|it| it).then_some(listed);
             if let Some(names) = self.state.lock().names_if_unmixed(inode)?.or(still_holds) {
                 return Ok(names);
             }
         }
+    }
+
+    async fn has_changed_since(&self, folder: Inode, began: &Reading, need: Need) -> Result<bool> {
+        self.freshness.reach(Need { seen: self.remote.seen()?, ..need }).await?;
+        let last_news = self.state.lock().tree.folder(folder)?.1.last_news;
+        Ok(last_news > began.tick || began.stamp.is_untracked(self.freshness.proved()))
     }
 
     fn unknown_names(&self, state: &State, inode: Inode, need: Need) -> Result<Vec<String>> {
