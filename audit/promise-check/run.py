@@ -172,6 +172,8 @@ class Run:
             self.world.record.add({"op": "order", "words": list(map(str, words)), "exit": code, "interrupted": bool(interrupt) and code is None, "out": out[-12000:], "err": err[-2500:], "t0": t0, "t1": now()})
             if words[0] == "rotate":  # `status` reports one that was cut short, until another has ended.
                 self.tolerated = ["a change of administrators is not finished"] * (code != 0)
+            if "which is kept beside your key" in err and self.order("rotate", "--threshold", 1, self.world.admin_key):
+                return self.order(*words, interrupt=interrupt, limit=limit, tries=tries, second=second)  # One was signed and cut short.
             if code == 0 or "one half would have no keys" in err:
                 return True
             time.sleep(1)

@@ -838,8 +838,12 @@ fn the_administrators_can_change_more_often_than_an_order_has_room_for() {
     succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
     succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
     succeeds(&mut cluster.keel("una", &["cp", "cluster.toml", "keel://p/f"]));
-
+    succeeds(&mut cluster.keel("una", &["certificate", "export", "keel://p/f", "f.cert"]));
     let directory = directory(&cluster);
+    let verifier = concat!(env!("CARGO_MANIFEST_DIR"), "/../../spec/verify_certificate.py");
+    let mut python = std::process::Command::new("python3");
+    succeeds(python.args(["-B", verifier]).arg(cluster.path("f.cert")).arg(directory.cluster.to_string()));
+
     let (carried, founders) = (directory.carried_rotations(), &directory.founding.administrators);
     let convinces = |known, rotations: &[Order]| {
         keel_proof::Verifier::default().rotations(directory.cluster, founders, known, rotations).is_ok()
