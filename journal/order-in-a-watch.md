@@ -53,6 +53,9 @@ Files that alternate between two rings go one for each round trip. That was not 
 A file that is closed twice before it is sent is needed both before and after the files in between, and its first state is gone. It takes its last place, which is right for `latest`, and wrong for a log that each marker vouches for.
 An atomic request would mend that in one ring, and not on the disk at the far end.
 
+A writer that truncates and rewrites `latest` without pause had it delivered empty at times, since the disk had it so. We tried waiting up to 32 ms for its close, and keeping an earlier reading over an empty one.
+With both, 6 of 6 stress runs still showed an empty file, so neither was kept. In those runs of 2,500 jobs, plain and private, no marker and no `latest` came before its output.
+
 ## A plain `sync` and `cp -r`
 
 They have the same fault, as rsync does, and keep it. They are how a whole tree is first saved. In a split project whose files were written by parallel jobs, the order would cut thousands of files a second to a few.

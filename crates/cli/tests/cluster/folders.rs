@@ -292,7 +292,7 @@ fn the_other_commands_know_links_and_folders() {
     assert_eq!(shell.json("du keel://demo/t", "files"), [0, 1, 2]);
     assert_eq!(shell.json("stat keel://demo/t/link", "target"), ["full/a"]);
     assert_eq!(shell.json("stat keel://demo/t/empty/", "kind"), ["folder"]);
-    shell.fails("cat keel://demo/t/link", 2, "is a link to full/a");
+    assert_eq!(shell.run("cat keel://demo/t/link"), "abc");
     shell.fails("cat keel://demo/t/empty/", 2, "is a folder");
     shell.fails("cp t/full/a ./t/full/a keel://demo/", 2, "two sources");
 
