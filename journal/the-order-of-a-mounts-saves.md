@@ -65,6 +65,9 @@ With distances, on a busy machine, in seconds until `sync` has returned. The old
 | 500, each followed by a line in one list | 0.99, 2.02 | 0.90, 1.02 |
 | 50, each removed and made again | 0.35, 0.47 | 0.21, 0.21 |
 | `rm -r` of 3,000 | 1.56, 2.09 | 2.48, 1.88 |
+| 600 in a new folder, each written and renamed by one of 8 threads | 1.22, 1.28, 0.89 | 1.96, 1.60, 1.92 |
+
+**The last misses the target of nine tenths.** Another thread closes a file between nearly every close and its rename, so each is saved under both names, and counts twice against the quota. Asking whether the later files really began after that close might spare some.
 
 Not timed: files that alternate between two rings, and two sites that write or remove the same names. Each switch or conflict takes a round trip or two, one after another.
 
