@@ -146,8 +146,8 @@ impl Error {
         self
     }
 
-    /// See [`Cause::without_ticket`].
-    pub(crate) fn without_ticket(self) -> Self {
+    /// For a step whose own outcome says nothing of the whole change: it is then only [unavailable](ErrorKind::Unavailable).
+    pub fn without_ticket(self) -> Self {
         Self(Box::new(Details { cause: self.0.cause.without_ticket(), ..*self.0 }))
     }
 

@@ -21,7 +21,8 @@ pub struct Saved {
 }
 
 impl Saved {
-    pub(crate) fn of(outcome: Certified<Outcome>) -> Result<Self> {
+    /// For the users of [`crate::raw`]. Any outcome but a new version is an error.
+    pub fn of(outcome: Certified<Outcome>) -> Result<Self> {
         Ok(Self { version: outcome.saved()?, certificate: outcome.certificate.into_inner() })
     }
 }

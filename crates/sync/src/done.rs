@@ -2,15 +2,13 @@
 
 use std::path::PathBuf;
 
-use keel_client::{Certified, Kind};
-use keel_proof::{Outcome, Proof, VersionNumber};
+use keel::{Kind, Saved, VersionNumber};
 
 use crate::{Address, LocalPath, State};
 
-/// An outcome in here has its certificate, but no longer its proof.
 pub enum Done {
-    Saved(Address, Certified<Outcome>),
-    Deleted(Address, Certified<Outcome>),
+    Saved(Address, Saved),
+    Deleted(Address, Saved),
     /// A file in Keel that another writer has deleted first.
     Absent(Address),
     /// A folder in Keel that needed no marker, or has got one from another writer.
@@ -37,9 +35,4 @@ pub struct Copied {
     pub done: Done,
     pub source: State,
     pub destination: State,
-}
-
-/// A proof takes kilobytes, and a command keeps every outcome until it ends.
-pub(crate) fn without_proof(outcome: Certified<Outcome>) -> Certified<Outcome> {
-    Certified { proof: Proof::default(), ..outcome }
 }

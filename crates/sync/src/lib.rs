@@ -16,9 +16,9 @@
 //! ```
 //!
 //! [`Listing`], [`upload()`] and [`download()`] are the parts that a plain copy needs too. What a link, a folder and a
-//! file's permissions are in Keel is in [`keel_client::Attributes`].
+//! file's permissions are in Keel is in [`keel::Attributes`].
 //!
-//! An error can be downcast to a [`Conflict`], a [`keel_client::Error`] or a [`std::io::Error`].
+//! An error can be downcast to a [`Conflict`] or a [`std::io::Error`], or has a [`keel_cause`].
 
 mod address;
 mod conflict;

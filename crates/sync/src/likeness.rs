@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::MetadataExt;
 
-use keel_client::{Attributes, Kind};
+use keel::{Attributes, Kind};
 use keel_proof::Metadata;
 
 use crate::{Entry, Stored};

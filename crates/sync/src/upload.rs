@@ -3,14 +3,13 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result, ensure};
-use keel_client::{Attributes, Error, Kind, Md5, Pick, Recency, Staged, Timestamp, User};
-use keel_proof::{Condition, Key, Metadata, Outcome, RequestId, VersionNumber};
+use anyhow::{Result, ensure};
+use keel::raw::save_staged;
+use keel_client::{Attributes, Error, Kind, Md5, Staged, Timestamp, User};
+use keel_proof::{Condition, Key, Metadata, RequestId, VersionNumber};
 use tokio::io::AsyncRead;
 
-use crate::done::without_proof;
 use crate::entry::{is_at_rest, write_back};
 use crate::growing::{Changed, look_again, stage_start};
 use crate::turns::Turn;
@@ -123,9 +122,8 @@ pub(crate) async fn upload_noting<Noted: Future<Output = Result<(), Error>>>(
         let stored_in = version.unwrap_or_default().era();
         Copied { done, source: state, destination: State { version, stored_in, ..destination } }
     };
-    let is_folder = state.attributes.kind == Kind::Folder;
     // The top of a project has no marker.
-    if is_folder && key.path.is_empty() {
+    if state.attributes.kind == Kind::Folder && key.path.is_empty() {
         return Ok(copied(Done::Exists(to.address.clone()), None));
     }
     let mut metadata = source.metadata(user, state.attributes, md5).await;
@@ -133,31 +131,14 @@ pub(crate) async fn upload_noting<Noted: Future<Output = Result<(), Error>>>(
     if state.attributes.kind == Kind::File {
         metadata.extend(labels.clone());
     }
-    // Any other error is of a read of the permissions.
-    let (has_save_failed, key, staged, note) = (&AtomicBool::new(false), &key, &staged, &note);
-    let save = |condition, labels| async move {
-        let saved = turn.save(user, key, staged.clone(), condition, labels, note).await;
-        saved.inspect_err(|_| has_save_failed.store(true, Ordering::Relaxed))
-    };
-    let outcome = match user.keeping_mode(key, condition, metadata, save).await {
-        outcome if has_save_failed.load(Ordering::Relaxed) => outcome?,
-        outcome => outcome.context("not saved")?,
-    };
-    // Another writer has saved the same folder. That is a real conflict only if this save was to change its permissions.
-    if is_folder
-        && matches!(outcome.value, Outcome::Conflict { live: true, .. })
-        && (condition == Condition::Absent || !has_other_mode(user, key, attributes).await?)
-    {
-        return Ok(copied(Done::Exists(to.address.clone()), None));
-    }
-    let number = outcome.saved()?;
-    Ok(copied(Done::Saved(to.address.clone(), without_proof(outcome)), Some(number)))
-}
-
-async fn has_other_mode(user: &User, key: &Key, wanted: Attributes) -> Result<bool> {
-    let latest = user.stat(key, Pick::Latest, Recency::Fresh).await.context("not saved")?.value;
-    let found = latest.and_then(|latest| Attributes::of_version(&key.path, &latest).mode);
-    Ok(wanted.mode.is_some() && wanted.mode != found)
+    let send = |condition, labels| turn.save(user, &key, staged.clone(), condition, labels, &note);
+    Ok(match save_staged(user, &key, staged.content.size, metadata, condition, send).await? {
+        Some(saved) => {
+            let number = saved.version;
+            copied(Done::Saved(to.address.clone(), saved), Some(number))
+        }
+        None => copied(Done::Exists(to.address.clone()), None),
+    })
 }
 
 /// Stages a local entry. The listing may be hours old, so the file is examined again before it is read. It is

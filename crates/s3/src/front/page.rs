@@ -2,8 +2,8 @@
 
 use http::header::{ACCEPT, CONTENT_TYPE};
 use http::{HeaderValue, Method, Request, StatusCode, Uri};
+use keel::{Attributes, Kind, printable};
 use keel_admin::words::{date, signers};
-use keel_client::{Attributes, Kind, printable};
 use keel_proof::Listed;
 use keel_proof::snapshot::At;
 use maud::{DOCTYPE, Markup, PreEscaped, html};

@@ -11,7 +11,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result, ensure};
-use keel_client::Kind;
+use keel::Kind;
 use rustix::fs::{AtFlags, RenameFlags, linkat, renameat, renameat_with, unlinkat};
 use rustix::io::Errno;
 

@@ -166,7 +166,7 @@ mod tests {
     use std::io::Write;
     use std::path::Path;
 
-    use keel_client::Attributes;
+    use keel::Attributes;
 
     use super::super::writers::tests::IS_BLIND;
     use super::super::{Expect, Fate};

@@ -8,7 +8,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
-use keel_client::Timestamp;
+use keel::Timestamp;
 use rustix::fs::SeekFrom;
 
 use super::walk::IN_MEMORY;

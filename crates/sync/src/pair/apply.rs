@@ -16,7 +16,6 @@ use super::judge::Action;
 use super::plan::{AT_ONCE, Place, Plan, Removal, Update};
 use super::record::{Agreed, fetch_of};
 use super::{Pair, Report, Step};
-use crate::done::without_proof;
 use crate::download::download_in_turn;
 use crate::listing::folders_above;
 use crate::local::Fate;
@@ -357,8 +356,8 @@ impl Applier<'_> {
                 if outcome.as_ref().is_ok_and(|it| matches!(it.value, keel_proof::Outcome::Absent(_))) {
                     return Ok(Done::Absent(file.address.clone()));
                 }
-                let outcome = outcome.and_then(|outcome| outcome.saved().map(|_| without_proof(outcome)));
-                Ok(Done::Deleted(file.address.clone(), outcome.with_context(|| file.address.to_string())?))
+                let deleted = outcome.map_err(keel::Error::from).and_then(keel::Saved::of);
+                Ok(Done::Deleted(file.address.clone(), deleted.with_context(|| file.address.to_string())?))
             }
             Entry::Local(local) => {
                 let (path, shown) = (local.path.clone(), || local.path.to_string());
@@ -447,5 +446,5 @@ fn attributes_besides(wanted: Attributes, own: Attributes) -> Attributes {
 }
 
 pub fn is_conflict(error: &anyhow::Error) -> bool {
-    error.is::<Conflict>() || error.downcast_ref().map(Error::class) == Some(Class::Conflict)
+    error.is::<Conflict>() || crate::keel_cause(error).map(Error::class) == Some(Class::Conflict)
 }

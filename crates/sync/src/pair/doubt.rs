@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keel_client::Attributes;
+use keel::Attributes;
 use keel_proof::Hash;
 
 use super::judge::{Action, Judge};
@@ -19,7 +19,7 @@ pub async fn doubt(plan: &Plan, judge: &Judge<'_>, files: impl Fn() -> usize) ->
     let names = removed_files(plan).map(|removal| &removal.name);
     let elsewhere = Vec::from_iter(names.filter(|name| judge.was_elsewhere(name)));
     if let Some(first) = elsewhere.first() {
-        return Some(Doubt::OtherDisk { deleted: elsewhere.len(), first: keel_client::printable(first) });
+        return Some(Doubt::OtherDisk { deleted: elsewhere.len(), first: keel::printable(first) });
     }
 
     // A watch's earlier deletes count too, unless new files have made up for them.
@@ -37,9 +37,7 @@ pub async fn doubt(plan: &Plan, judge: &Judge<'_>, files: impl Fn() -> usize) ->
     {
         return Some(doubt);
     }
-    undone(plan)
-        .find(|name| record.holds.has(name))
-        .map(|name| Doubt::Held { first: keel_client::printable(name) })
+    undone(plan).find(|name| record.holds.has(name)).map(|name| Doubt::Held { first: keel::printable(name) })
 }
 
 /// The files that the plan deletes or dates back.

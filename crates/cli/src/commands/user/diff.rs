@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Pick, User};
+use keel_client::User;
 use keel_sync::{Entry, Lack, Listing, LocalEntry, LocalPath, Stored};
 use serde_json::json;
 
@@ -134,12 +134,9 @@ async fn file_at(user_ctx: &UserCtx, place: &Place) -> Result<Option<Entry>> {
     match place {
         Place::Keel(address) if address.is_folder() => Ok(None),
         Place::Keel(address) => {
-            let (reader, key) = user_ctx.reader(address).await?;
-            let version = reader
-                .stat(&key, Pick::Latest, user_ctx.recency)
-                .await
-                .with_context(|| address.to_string())?;
-            Ok(version.value.and_then(|it| Stored::of(address.clone(), key.project, it)).map(Entry::Keel))
+            let project = user_ctx.project_of(address).await?;
+            let version = project.look_up(&address.path, None).await.with_context(|| address.to_string())?;
+            Ok(version.value.and_then(|it| Stored::of(address.clone(), project.id(), it)).map(Entry::Keel))
         }
         Place::Local(path) if path.is_dir() => Ok(None),
         Place::Local(path) => Ok(LocalEntry::at(&LocalPath::typed(path)?)?.map(Entry::Local)),

@@ -55,12 +55,13 @@ pub fn is_unavailable(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::Unavailable)
 }
 
-/// See [`Error::without_ticket`].
+/// See [`keel::Error::without_ticket`].
 pub fn without_ticket(error: anyhow::Error) -> anyhow::Error {
-    if !matches!(error.downcast_ref(), Some(Error::Unknown { .. })) {
+    if !matches!(keel_cause(&error), Some(Error::Unknown { .. })) {
         return error;
     }
-    error.downcast().map_or_else(|other| other, |unknown| Error::without_ticket(unknown).into())
+    let unknown = error.downcast::<Error>().map(keel::Error::from).or_else(anyhow::Error::downcast);
+    unknown.map_or_else(|other| other, |unknown| unknown.without_ticket().into())
 }
 
 pub fn is_not_found(error: &anyhow::Error) -> bool {

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::Result;
+use keel::Saved;
 pub use keel::{Attributes, Kind};
 use keel_sync::{Done, Excludes, Exclusions, LocalChange, LocalPath, OutwardLink};
 use serde_json::{Value, json};
@@ -119,13 +120,12 @@ pub fn counted(count: usize, thing: &str) -> String {
 }
 
 pub fn line(user_ctx: &UserCtx, done: Done) -> Line {
-    let update = |did, address, outcome: keel::Certified<keel_proof::Outcome>| {
-        let number = outcome.saved().expect("what is done has applied");
-        show::update(&user_ctx.keel.directory(), did, &address, number, &outcome.certificate)
+    let update = |did, address, saved: Saved| {
+        show::update(&user_ctx.keel.directory(), did, &address, saved.version, &saved.certificate)
     };
     match done {
-        Done::Saved(address, outcome) => update("saved", address, outcome),
-        Done::Deleted(address, outcome) => update("deleted", address, outcome),
+        Done::Saved(address, saved) => update("saved", address, saved),
+        Done::Deleted(address, saved) => update("deleted", address, saved),
         Done::Absent(at) => Line {
             text: format!("{at} has been deleted already"),
             json: json!({ "url": at.url(), "outcome": "absent" }),

@@ -111,7 +111,7 @@ async fn publish(
         error => anyhow::Error::new(error),
     })?;
     let (address, unchanged) = (&to.address, files - saved);
-    let certificate = show::certificate(&user_ctx.user.client().directory(), &outcome);
+    let certificate = show::certificate(&user_ctx.keel.directory(), &outcome);
     user_ctx.show([Line {
         text: format!("published {address}: {saved} saved, {deleted} deleted, {unchanged} unchanged"),
         json: json!({
@@ -210,7 +210,7 @@ fn explain(error: anyhow::Error, Args { folder, destination, .. }: &Args) -> any
          and have readers use {snapshot}",
         LocalPath::top(folder)
     );
-    let (why, class) = match error.downcast_ref() {
+    let (why, class) = match keel_sync::keel_cause(&error) {
         Some(Error::Refused(Refusal::TooMuchToPublish)) => (
             format!(
                 "one step can save or delete {PUBLISHED_CHANGES} files, with 16 MiB of names and metadata. {other_way}"

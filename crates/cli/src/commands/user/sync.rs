@@ -145,7 +145,7 @@ async fn sides(user_ctx: &UserCtx, args: &Args) -> Result<(Side, Side)> {
         }
         (Place::Local(from), Place::Keel(_)) if args.watch && !from.is_dir() => {
             let why = format!("{}: there is no such local folder", from.display());
-            return Err(keel_client::Error::NotFound(why).into());
+            return super::exit::absent(why);
         }
         (Place::Keel(from), Place::Keel(to)) if from.overlaps(to) => {
             return usage("neither folder may be inside the other");

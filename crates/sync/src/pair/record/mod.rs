@@ -258,7 +258,7 @@ fn resolve(path: &Path) -> PathBuf {
 
 #[cfg(test)]
 mod tests {
-    use keel_client::{Attributes, Kind};
+    use keel::{Attributes, Kind};
     use keel_proof::content::Content;
 
     use super::*;

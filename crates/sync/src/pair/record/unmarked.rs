@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
-use keel_client::{Attributes, Timestamp};
+use keel::{Attributes, Timestamp};
 use keel_proof::content::Content;
 
 use super::{Changes, Noted};
@@ -24,7 +24,7 @@ pub fn parse(mut body: &[u8]) -> Option<Changes> {
 
 #[cfg(test)]
 mod tests {
-    use keel_client::Kind;
+    use keel::Kind;
 
     use super::super::tests::load;
     use super::*;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use keel_client::Kind;
+use keel::Kind;
 
 use super::notices::Origin;
 use super::pins::Pins;

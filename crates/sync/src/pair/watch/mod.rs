@@ -258,5 +258,5 @@ async fn keep_following(destination: &mut View) -> Report {
 
 /// Whether this error of a plan stays until someone changes a file.
 fn needs_the_user(error: &anyhow::Error) -> bool {
-    !error.is::<keel_client::Error>() && !error.is::<std::io::Error>()
+    crate::keel_cause(error).is_none() && !error.is::<std::io::Error>()
 }

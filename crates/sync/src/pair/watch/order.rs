@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use keel::Timestamp;
 use keel::raw::PLACE_LABEL;
-use keel_client::Timestamp;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Height, Time};
 

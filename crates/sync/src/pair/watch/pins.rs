@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use keel_client::Kind;
+use keel::Kind;
 
 use super::schedule::Schedule;
 use crate::{Entry, Listing, LocalEntry, LocalPath};

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use keel_client::Kind;
+use keel::Kind;
 use keel_proof::Key;
 use keel_sync::{Address, Entry, Lack, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 

@@ -179,7 +179,7 @@ fn report(
     Findings { unsaved, extras, outward_links, has_other_top }: &Findings,
     lost: &BTreeSet<&Key>,
 ) -> Line {
-    let directory = user_ctx.user.client().directory();
+    let directory = user_ctx.keel.directory();
     let bytes = files.iter().map(|file| file.content.size).fold(0, u64::saturating_add);
     let count = files.iter().filter(|file| file.attributes().kind != Kind::Folder).count();
     let what = match files {
@@ -189,7 +189,7 @@ fn report(
     let (mut rows, mut rings) = (vec![("saved", format!("{what}, {}", show::size(bytes)))], Vec::new());
     for evidence in &headers {
         let (header, signers) = (&evidence.certificate.header, show::signers(&directory, evidence));
-        let committee = user_ctx.user.client().committee(header.ring);
+        let committee = user_ctx.keel.committee_of(evidence);
         let members: Vec<_> =
             committee.members.iter().map(|member| directory.site_name(member.site)).collect();
         let faults = committee.faults();
