@@ -45,3 +45,23 @@ The cost is one fresh read for each `open` that has no condition. It is cancelle
 ## A wrong guess
 
 To say that a file which was dropped after a crash may be a part, we first read `sys.last_value` in the destructor. Python clears that before it drops the program's globals. An exit handler now notes the exception's type.
+
+## What a tester found
+
+A model tried the rule for 30 minutes, and found nine faults. The ranks moved to the compiled half (`python/src/own_saves.rs`), where every update passes, and are kept by the project's identity.
+
+| find | cause | now |
+|---|---|---|
+| NC1 | `ParquetWriter.__del__` closes a failed attempt's file after its retry has saved. | A bare `close` raises `Conflict` if the program has saved that name by a later call. |
+| NC2 | A transaction committed an open file under a wrapper that held text back. | An open file leaves the transaction, unless it is a text file of that thread, which holds nothing back. |
+| NC3 | A transaction never asked whether its dropped file was superseded. And any own save moved a dropped file's condition on. | It asks. Only a dropped file's save moves the condition. |
+| NC4 | fsspec's gzip file leaves its writer open. | `fsspec.open` gets Keel's own layers. Its other case, a `close` in a handler inside the file's `with`, is a limit. |
+| NC7 | A nested transaction ended the outer one, and a cache ignored its target's. | Nesting is refused, and a file joins the first transaction among its layers. |
+| NC8 | fsspec removed a cache's folder before its draft was dropped. | The draft is read by its descriptor. **Open:** dropped appends in a loop conflict, and exit with 1. |
+| NC9 | A text file had no `discard`. | It has. |
+| NC10 | Saves were ranked by `project/path`, across clusters. | By the project's identity. |
+| NC13 | Nobody waits for the read at `open`, so it could see another process's later save: 4 of 48 runs. | A version that is dated after the `open` is a conflict. Waiting would have added a round trip to every save. |
+
+NC1 had four possible cures. Looking for a `__del__` on the stack is a guess again, and misses generators and C++ destructors. Ranking by the last write fails, since the destructor writes a footer.
+Discarding every overtaken close in silence breaks P113, and a program that opens, touches and then writes. So it raises, and only for a bare `close`: the end of a `with` says that all went well.
+The price is that two threads which race to write one name, with no `with`, can now get a `Conflict`.

@@ -8,7 +8,7 @@ Rust's runtime opens `/dev/null` on a closed descriptor before `main`. Opening i
 
 ## Fix
 
-A constructor notes closed streams before the runtime starts. `cp -` fails on a closed input, and `cat` on a closed output.
+A constructor notes closed streams before the runtime starts. `cp -` fails on a closed input, and `cat` on a closed output. A socket then stands in for the input, so that `/dev/stdin` fails too (NC14).
 
 ## Test
 

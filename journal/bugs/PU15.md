@@ -8,7 +8,7 @@ That was the documented rule, but people type what their own clock shows. `09-12
 
 ## Fix
 
-Such a time, or a date alone, is refused unless the machine's zone is UTC all year. The message gives both readings. Reading it as local time would have changed silently what existing scripts mean. A time of day needs its colon.
+Such a time, or a date alone, is refused unless the machine's zone is UTC all year. The message gives both readings. Reading it as local time would have changed silently what existing scripts mean. A time of day needs its colon. A `TZ` that cannot be loaded is not taken for UTC (NC12).
 
 ## Test
 

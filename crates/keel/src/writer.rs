@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use keel_client::{Attributes, Error as Cause, Md5, Pick, Recency, Staged, origin_of};
 use keel_proof::content::CHUNK_BYTES;
-use keel_proof::{Condition, Key, Metadata, VersionNumber};
+use keel_proof::{Condition, Key, Metadata, Version};
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -57,18 +57,15 @@ impl Writer {
         self.condition = condition;
     }
 
-    /// The number of the file's latest version, which may be a delete, or 0 if it has none. The answer is fresh,
-    /// whatever the handle's freshness is. It is `None` if this writer has a condition already.
-    pub fn basis(&self) -> Option<impl Future<Output = Result<VersionNumber>> + use<>> {
+    /// Reads the file's latest version, which may be a delete, but not its labels. The answer is fresh, whatever the
+    /// handle's freshness is. There is no read if this writer has a condition already.
+    pub fn basis(&self) -> Option<impl Future<Output = Result<Option<Version>>> + use<>> {
         if self.condition != Condition::Always {
             return None;
         }
         let user = self.keel.user.clone();
         let key = self.key.clone();
-        Some(async move {
-            let latest = user.stat_stored(&key, Pick::Latest, Recency::Fresh).await?.value;
-            Ok(latest.map_or(VersionNumber(0), |version| version.number))
-        })
+        Some(async move { Ok(user.stat_stored(&key, Pick::Latest, Recency::Fresh).await?.value) })
     }
 
     /// Appends these bytes. It waits while the upload is behind. After a failed or cancelled call, every other fails too.

@@ -15,7 +15,7 @@ from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSyst
 
 from . import _chain, _changes, _stale
 from ._draft import Draft
-from ._layers import Compressed, layered
+from ._layers import layered
 from ._transaction import Deferred, Transaction
 from ._writer import Writer
 
@@ -174,8 +174,8 @@ class _Pending(Deferred):
 
     closed = True
 
-    def __init__(self, path: str, file: Writer | Compressed, draft: Any) -> None:
-        super().__init__(file, draft)
+    def __init__(self, path: str, draft: Any) -> None:
+        super().__init__(draft)
         self.path, self.fn, self.size = path, draft.name, None
 
     def tell(self) -> int:

@@ -11,6 +11,7 @@ use pyo3::types::PySlice;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::Call;
+use crate::own_saves::Turn;
 use crate::process::Owned;
 use crate::values::{self, NANOS_A_SECOND};
 
@@ -29,7 +30,10 @@ pub struct Parts(Vec<keel::Bytes>);
 
 /// It is empty once it has been committed.
 #[pyclass(frozen, module = "keel._native")]
-pub struct Writer(Owned<Arc<Mutex<Option<keel::Writer>>>>);
+pub struct Writer {
+    writer: Owned<Arc<Mutex<Option<keel::Writer>>>>,
+    turn: Owned<Arc<Turn>>,
+}
 
 impl Listing {
     pub fn new(listing: keel::Listing) -> Self {
@@ -97,8 +101,8 @@ impl Parts {
 }
 
 impl Writer {
-    pub fn new(writer: keel::Writer) -> Self {
-        Self(Owned::new(Arc::new(Mutex::new(Some(writer)))))
+    pub fn new(writer: keel::Writer, turn: Turn) -> Self {
+        Self { writer: Owned::new(Arc::new(Mutex::new(Some(writer)))), turn: Owned::new(Arc::new(turn)) }
     }
 
     fn take_with(&self, labels: BTreeMap<String, Vec<u8>>) -> PyResult<keel::Writer> {
@@ -108,7 +112,7 @@ impl Writer {
     }
 
     fn lock(&self) -> PyResult<OwnedMutexGuard<Option<keel::Writer>>> {
-        Arc::clone(&self.0).try_lock_owned().map_err(|_| unusable())
+        Arc::clone(&self.writer).try_lock_owned().map_err(|_| unusable())
     }
 }
 
@@ -128,29 +132,49 @@ impl Writer {
             let modified = Timestamp { seconds: seconds.try_into()?, nanos: nanos as u32 };
             writer.set_attributes(Attributes::new(Kind::File, mode, modified));
         }
-        Ok(Call::new(async move { Ok(writer.commit().await?.version.0) }))
+        let turn = Arc::clone(&self.turn);
+        Ok(Call::new(async move {
+            let saved = writer.commit().await?;
+            turn.note_save(&saved);
+            Ok(saved.version.0)
+        }))
     }
 
-    /// Begins to read the number of the file's latest version, unless the writer has a condition.
+    /// Begins to read the number and the time of the file's latest version, unless the writer has a condition.
     fn read_basis(&self) -> PyResult<Option<Call>> {
         let Some(basis) = self.lock()?.as_ref().ok_or_else(unusable)?.basis() else { return Ok(None) };
-        let call = Call::new(async move { Ok(basis.await?.0) });
+        let call = Call::new(async move { Ok(basis.await?.map_or((0, 0), |it| (it.number.0, it.time.0))) });
         call.spawn(None)?;
         Ok(Some(call))
     }
 
-    /// Commits if the latest version has this number. Otherwise the result is `None`, and not an exception, which
-    /// could not be made while Python exits.
-    fn commit_over(&self, labels: BTreeMap<String, Vec<u8>>, basis: u64) -> PyResult<Call> {
+    /// Commits a dropped file, on its own condition or else on the version that [`Self::read_basis`] found. A conflict
+    /// gives `None`, and not an exception, which could not be made while Python exits.
+    fn commit_dropped(&self, labels: BTreeMap<String, Vec<u8>>, read: Option<(u64, u64)>) -> PyResult<Call> {
         let mut writer = self.take_with(labels)?;
-        writer.set_condition(Condition::Version(VersionNumber(basis)));
+        let turn = Arc::clone(&self.turn);
         Ok(Call::new(async move {
+            if let Some(read) = read {
+                let Some(basis) = turn.basis(read) else { return Ok(None) };
+                writer.set_condition(Condition::Version(VersionNumber(basis)));
+            }
             match writer.commit().await {
-                Ok(saved) => Ok(Some(saved.version.0)),
+                Ok(saved) => {
+                    turn.note_dropped_save(&saved);
+                    Ok(Some(saved.version.0))
+                }
                 Err(error) if error.kind() == ErrorKind::Conflict => Ok(None),
                 Err(error) => Err(error),
             }
         }))
+    }
+
+    fn move_to_the_end(&self) {
+        self.turn.move_to_the_end();
+    }
+
+    fn is_superseded(&self) -> bool {
+        self.turn.is_superseded()
     }
 }
 

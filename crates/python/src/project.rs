@@ -11,6 +11,7 @@ use tokio::sync::OnceCell;
 
 use crate::Call;
 use crate::files::{Listing, Reader, Writer};
+use crate::own_saves::Turn;
 use crate::process::Owned;
 use crate::values::{self, condition};
 
@@ -119,14 +120,16 @@ impl Project {
 
     fn create(&self, path: String, guard: Guard) -> PyResult<Call> {
         let condition = condition(guard)?;
-        Ok(self.call(async move |project| project.create(&path, condition).map(Writer::new)))
+        Ok(self.call(async move |project| {
+            Ok(Writer::new(project.create(&path, condition)?, Turn::begin(&project, &path)))
+        }))
     }
 
     fn copy(&self, source: &Reader, to: String, guard: Guard, in_the_clear: bool) -> PyResult<Call> {
         let (source, condition) = (source.shared(), condition(guard)?);
         Ok(self.call(async move |project| {
             let project = if in_the_clear { project.in_the_clear() } else { project };
-            Ok(project.copy(&source, &to, condition).await?.version.0)
+            noting(&project, &[&to], project.copy(&source, &to, condition)).await
         }))
     }
 
@@ -140,12 +143,14 @@ impl Project {
 
     fn remove(&self, path: String, guard: Guard) -> PyResult<Call> {
         let condition = condition(guard)?;
-        Ok(self.call(async move |project| Ok(project.remove(&path, condition).await?.version.0)))
+        Ok(self.call(async move |project| noting(&project, &[&path], project.remove(&path, condition)).await))
     }
 
     fn rename(&self, path: String, to: String, guard: Guard) -> PyResult<Call> {
         let condition = condition(guard)?;
-        Ok(self.call(async move |project| Ok(project.rename(&path, &to, condition).await?.version.0)))
+        Ok(self.call(async move |project| {
+            noting(&project, &[&path, &to], project.rename(&path, &to, condition)).await
+        }))
     }
 
     fn certificate(&self, path: String, version: u64) -> Call {
@@ -158,6 +163,19 @@ impl Project {
             Ok(project.outcome(&path, ticket).await?.map(|saved| saved.version.0))
         }))
     }
+}
+
+/// Runs an update of these paths, and gives the number of the version that it made.
+async fn noting(
+    project: &keel::Project,
+    paths: &[&str],
+    update: impl Future<Output = keel::Result<keel::Saved>>,
+) -> keel::Result<u64> {
+    let turns = Vec::from_iter(paths.iter().map(|path| Turn::begin(project, path)));
+    let saved = update.await?;
+    // A rename's number is not its source's, but no dropped file goes on from such an update.
+    turns.iter().for_each(|turn| turn.note_save(&saved));
+    Ok(saved.version.0)
 }
 
 async fn open(project: &keel::Project, path: &str, version: Option<u64>) -> keel::Result<keel::Reader> {

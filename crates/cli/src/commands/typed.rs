@@ -74,10 +74,12 @@ pub fn size_limit(text: &str) -> Result<Limit, String> {
 /// Parses a time in the past, or an age. `keel log` shows whole seconds, so a time without a fraction means the end
 /// of that second. A date alone is the very start of its day.
 pub fn moment(text: &str) -> Result<Time, String> {
-    moment_in(text, &TimeZone::system())
+    // With no setting at all, the C library takes UTC too.
+    let is_unset = std::env::var_os("TZ").is_none();
+    moment_in(text, TimeZone::try_system().ok().or(is_unset.then_some(TimeZone::UTC)).as_ref())
 }
 
-fn moment_in(text: &str, zone: &TimeZone) -> Result<Time, String> {
+fn moment_in(text: &str, zone: Option<&TimeZone>) -> Result<Time, String> {
     let text = text.trim();
     let Some(stamp) = timestamp(text, zone)? else {
         let age = text.strip_suffix("ago").unwrap_or(text);
@@ -97,7 +99,7 @@ fn moment_in(text: &str, zone: &TimeZone) -> Result<Time, String> {
 }
 
 /// A time with its offset from UTC. It may lack that only if this machine's zone is UTC.
-fn timestamp(text: &str, zone: &TimeZone) -> Result<Option<Timestamp>, String> {
+fn timestamp(text: &str, zone: Option<&TimeZone>) -> Result<Option<Timestamp>, String> {
     // A zone's name in brackets would be skipped, and a row of digits could be a date or a number of seconds.
     if text.contains('[') || !text.contains(['-', ':']) {
         return Ok(None);
@@ -113,6 +115,8 @@ fn timestamp(text: &str, zone: &TimeZone) -> Result<Option<Timestamp>, String> {
     }
     let Ok(clock) = joined.parse::<DateTime>() else { return Ok(None) };
     let Ok(stamp) = TimeZone::UTC.to_timestamp(clock) else { return Ok(None) };
+    let zone =
+        zone.ok_or_else(|| format!("TZ names no zone that Keel knows, so give the offset, as in {clock}Z"))?;
     let offset = zone.to_offset(stamp);
     if offset.is_zero() && zone.following(stamp).next().is_none() {
         return Ok(Some(stamp));
@@ -182,19 +186,20 @@ mod tests {
     use super::*;
 
     fn moment(text: &str) -> Result<Time, String> {
-        moment_in(text, &TimeZone::UTC)
+        moment_in(text, Some(&TimeZone::UTC))
     }
 
     #[test]
     fn a_time_needs_its_offset_unless_the_zone_is_utc() {
         for (zone, offset) in [("PST8PDT,M3.2.0,M11.1.0", "-08:00"), ("GMT0BST,M3.5.0/1,M10.5.0", "+00:00")] {
             let zone = TimeZone::posix(zone).unwrap();
-            let why = moment_in("2020-03-01 09:00", &zone).unwrap_err();
+            let why = moment_in("2020-03-01 09:00", Some(&zone)).unwrap_err();
             assert!(why.contains(&format!("2020-03-01T09:00:00{offset} for the time here")), "{why}");
-            assert!(moment_in("2020-03-01", &zone).is_err());
-            assert_eq!(moment_in("2020-03-01T09:00:00Z", &zone), moment("2020-03-01 09:00"));
-            assert!(moment_in("2h", &zone).is_ok());
+            assert!(moment_in("2020-03-01", Some(&zone)).is_err());
+            assert_eq!(moment_in("2020-03-01T09:00:00Z", Some(&zone)), moment("2020-03-01 09:00"));
+            assert!(moment_in("2h", Some(&zone)).is_ok());
         }
+        assert!(moment_in("2020-03-01", None).is_err() && moment_in("2020-03-01T09:00Z", None).is_ok());
         assert!(moment("2020-03-01 09-12").is_err());
     }
 

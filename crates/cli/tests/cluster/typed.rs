@@ -56,6 +56,7 @@ fn a_path_or_time_or_stream_that_could_mean_something_else_changes_nothing() {
         .script("keel cp - keel://demo/a <&- 2>&1 || echo $?; keel cat keel://demo/a 2>&1 >&- || echo $?");
     assert_eq!(said.matches(" is closed").count(), 2, "{said}");
     assert_eq!(said.lines().filter(|line| *line == "1").count(), 2, "{said}");
+    shell.script("! keel cp /dev/stdin keel://demo/a <&-");
     assert_eq!(shell.run("cat keel://demo/a"), "kept");
 }
 

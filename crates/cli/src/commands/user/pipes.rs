@@ -1,6 +1,7 @@
 //! Standard input and output, for large files.
 
 use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
@@ -18,6 +19,12 @@ static NOTE_CLOSED_STREAMS: extern "C" fn() = note_closed_streams;
 extern "C" fn note_closed_streams() {
     WAS_INPUT_CLOSED.store(rustix::io::fcntl_getfd(rustix::stdio::stdin()).is_err(), Ordering::Relaxed);
     WAS_OUTPUT_CLOSED.store(rustix::io::fcntl_getfd(rustix::stdio::stdout()).is_err(), Ordering::Relaxed);
+    // The first of these takes descriptor 0. It reads as empty too, but `/dev/stdin` cannot open a socket.
+    if WAS_INPUT_CLOSED.load(Ordering::Relaxed)
+        && let Ok((input, _)) = UnixStream::pair()
+    {
+        std::mem::forget(input);
+    }
 }
 
 /// Fails if the command began with its input closed, which would otherwise pass for an empty file.

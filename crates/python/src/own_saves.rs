@@ -1,0 +1,97 @@
+//! What this process has saved under each name that it is also writing.
+//!
+//! A failed attempt's file may be closed long after a retry has saved the whole, and must not undo that. So each call
+//! takes a rank when it begins, and a writer can ask whether one of a higher rank has saved its file.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::UNIX_EPOCH;
+
+use keel::Saved;
+use parking_lot::Mutex;
+
+/// A project's identity, and a path.
+type Name = ([u8; 32], String);
+
+static RANKS: AtomicU64 = AtomicU64::new(1);
+/// The latest time at which a ring has dated a save of this process's, in microseconds.
+static LATEST_SAVE: AtomicU64 = AtomicU64::new(0);
+static WRITTEN: Mutex<BTreeMap<Name, Weak<Mutex<Saves>>>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone, Copy, Default)]
+struct Saves {
+    /// The highest rank with which one of them began.
+    began: u64,
+    /// The rank at which the last one ended that was no dropped file.
+    ended: u64,
+    version: u64,
+}
+
+/// One call's place among this process's changes to a file.
+pub struct Turn {
+    name: Name,
+    saves: Arc<Mutex<Saves>>,
+    began: u64,
+    rank: AtomicU64,
+    /// When it began, in microseconds. It is after this process's earlier saves, even if its clock is behind.
+    time: u64,
+}
+
+fn next_rank() -> u64 {
+    RANKS.fetch_add(1, Ordering::Relaxed)
+}
+
+impl Turn {
+    pub fn begin(project: &keel::Project, path: &str) -> Self {
+        let name = (keel::exact::Exact::new(project.clone()).identity(), path.to_owned());
+        let mut written = WRITTEN.lock();
+        let saves = written.get(&name).and_then(Weak::upgrade).unwrap_or_default();
+        written.insert(name.clone(), Arc::downgrade(&saves));
+        let began = next_rank();
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        Self { name, saves, began, rank: began.into(), time: now.max(LATEST_SAVE.load(Ordering::Relaxed)) }
+    }
+
+    /// The program has asked for this save now, so it comes after all that the program has saved so far.
+    pub fn move_to_the_end(&self) {
+        self.rank.store(next_rank(), Ordering::Relaxed);
+    }
+
+    pub fn note_save(&self, saved: &Saved) {
+        self.note_dropped_save(saved);
+        self.saves.lock().ended = next_rank();
+    }
+
+    /// `file = open(...)` in a loop drops each writer just after it has opened the next, which must then still save.
+    pub fn note_dropped_save(&self, saved: &Saved) {
+        LATEST_SAVE.fetch_max(saved.certificate.header.time.0, Ordering::Relaxed);
+        let mut saves = self.saves.lock();
+        saves.began = saves.began.max(self.began);
+        saves.version = saves.version.max(saved.version.0);
+    }
+
+    /// Whether a call that began later has saved the file.
+    pub fn is_superseded(&self) -> bool {
+        self.saves.lock().began > self.rank.load(Ordering::Relaxed)
+    }
+
+    /// The version that a dropped file may replace, given the number and the time of the one that its read found. Nobody
+    /// waited for that read, so it may have seen a save that came after the `open`.
+    pub fn basis(&self, (number, time): (u64, u64)) -> Option<u64> {
+        let saves = *self.saves.lock();
+        let has_own_save = saves.ended > self.rank.load(Ordering::Relaxed);
+        let has_later_save = time > self.time && number > saves.version;
+        if has_own_save || has_later_save { None } else { Some(number.max(saves.version)) }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let mut written = WRITTEN.lock();
+        // Under the lock, so that of two turns that end at once, one is the last.
+        if Arc::into_inner(std::mem::take(&mut self.saves)).is_some() {
+            written.remove(&self.name);
+        }
+    }
+}
