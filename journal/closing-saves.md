@@ -55,7 +55,7 @@ A model tried the rule for 30 minutes, and found nine faults. The ranks moved to
 | NC1 | `ParquetWriter.__del__` closes a failed attempt's file after its retry has saved. | A bare `close` raises `Conflict` if the program has saved that name by a later call. |
 | NC2 | A transaction committed an open file under a wrapper that held text back. | An open file leaves the transaction, unless it is a text file of that thread, which holds nothing back. |
 | NC3 | A transaction never asked whether its dropped file was superseded. And any own save moved a dropped file's condition on. | It asks. Only a dropped file's save moves the condition. |
-| NC4 | fsspec's gzip file leaves its writer open. | `fsspec.open` gets Keel's own layers. Its other case, a `close` in a handler inside the file's `with`, is a limit. |
+| NC4 | fsspec's gzip file leaves its writer open. | `fsspec.open` gets Keel's own layers. **Open:** a `close` in a handler inside the file's `with` waits for the block's end. P113 and P254 conflict there: saving would put a part on top whenever a wrapper is unwound, and raising would replace the program's own exception. |
 | NC7 | A nested transaction ended the outer one, and a cache ignored its target's. | Nesting is refused, and a file joins the first transaction among its layers. |
 | NC8 | fsspec removed a cache's folder before its draft was dropped. | The draft is read by its descriptor. **Open:** dropped appends in a loop conflict, and exit with 1. |
 | NC9 | A text file had no `discard`. | It has. |
