@@ -44,9 +44,14 @@ A plan makes one fresh round for all its reads (rule Q6), even in a program whos
 
 One act is slower, by reading: a share by key that names no right reads the present one first. A guarded `Op::Share` could rest on a read at the user's own site instead.
 
+## Size
+
+The user's commands lost 1,047 lines, `sync` 274 and the site 587, of which 461 are the cluster's monitor, now in `admin`. The library gained 3,899. **So the whole grew by about 2,400 lines,** where the design study had expected 1,200 to go.
+Most rules had one full copy and not three, and a public call needs its types, its errors and its comments. The gain is that the next interface writes none of them.
+
 ## What is left
 
-**Guards fit in two places.** `project/clashes.rs` is the library's one check of a clash, and `saving.rs` the one place where staged content becomes a save. A guard goes into that request, and the check before it goes.
+**Guards fit in two places.** `project/clashes.rs` is the library's one check of a clash, and `saving.rs` has the save that the site, `Writer` and `sync` share. A watch signs its own requests, in `sync/src/turns.rs`, and so does `Exact`. A guard goes into those requests, and the check before it goes.
 The ring's refusal becomes the error that has `Error::obstacle`, on which `cp` can try again inside the folder. A move's guards go into `Item::as_move`. A lease would be a call of `Project`, and nothing in a plan needs to know of it.
 
 | still names the client | why, and what would end it |
