@@ -24,7 +24,7 @@ The options below were weighed by reasoning. Nothing was timed.
 The first plan followed links to folders too. But writes act on the name that they are given. So zarr, rewriting an array at `latest/`, would delete nothing, save some chunks under the link's name, and read the others from the old target.
 `aws s3 rm --recursive` would delete names that do not exist, and never the link. A recursive listing would also need a bound on loops, and markers that lead through links. An error that names the real folder has none of that.
 
-One hole is left. A tool that lists a folder through S3 and matches a pattern itself, as s3fs does for `set/*/*.csv`, sees a link to a folder as a file that does not match. Failing that listing would stop `aws s3 sync` and `rm` in any project with a Python environment.
+One hole is left ([PU5a](bugs/PU5a.md)). A tool that lists a folder through S3 and matches a pattern itself, as s3fs does for `set/*/*.csv`, sees a link to a folder as a file that does not match. Failing that listing would stop `aws s3 sync` and `rm` in any project with a Python environment.
 Python's own `glob` knows the pattern, and raises.
 
 ## One state
@@ -34,7 +34,21 @@ A target in another ring fixes that ring's moment with one read, as fresh as the
 
 A link's time is the newest on its way. With the target's alone, a link that is pointed at an older file of the same size would look unchanged to `aws s3 sync`.
 
+## A link is no copy
+
+At first S3 showed a link with its file's ETag and `mtime`. `rclone move` then found its destination up to date, and deleted the only copy ([NC11](bugs/NC11.md)).
+
+| option | verdict |
+|---|---|
+| an ETag of its own, and nothing else | rclone looks at no hash if the sizes and times agree. |
+| the link's own `mtime` | A link that is made right after its file has the same one, to the nanosecond. |
+| the file's `mtime`, shifted | A link that is pointed at another file of that size and time looks unchanged. |
+| no `mtime` or MD5, an ETag of its own, and a date at least a second after its file's | Chosen. The second is for a file that has no `mtime` either. A download gets the link's date, and `rclone sync` within Keel copies a link's file again each time. |
+| refusing to delete a file that has a link | Nothing says which links a file has, and `rm --recursive` would fail. |
+
+The size must be the file's, so a tool that is told to go by sizes is still fooled ([NC11a](bugs/NC11a.md)).
+
 ## What it costs
 
-Counted from the code: a file that exists costs nothing more. A listed link costs two reads at the reader's own site, 128 links at a time. A missing path costs one such read for each folder above it, side by side.
-Only a folder in another ring adds a fresh read. A stranger could ask a public gateway for a path of 500 folders, so after each eight the deepest must exist.
+Counted from the code: a file that exists costs nothing more. A listed link costs two reads at the reader's own site, 128 links at a time. A missing path costs one such read for each folder above it, side by side. So does a listing, since a file may have been saved behind a link.
+Only a folder in another ring adds a fresh read, and not to a listing that has names: that should not need another ring's quorum. A stranger could ask a public gateway for a path of 500 folders, so after each eight the deepest must exist.

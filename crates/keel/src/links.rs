@@ -102,6 +102,32 @@ impl Links {
         Ok(())
     }
 
+    /// Call it once a listing has shown so many names. Some may have been saved behind a link, and would pass for all.
+    ///
+    /// Any age will do for that, so a folder's listing does not need the quorum of a ring that has none of it.
+    pub async fn require_none_above_listing(&self, prefix: &str, names: usize) -> Result<(), Error> {
+        if names == 0 {
+            return self.require_none_above(prefix).await;
+        }
+        Self::new(&self.user, self.top.clone(), Recency::NEVER_BACKWARD).require_none_above(prefix).await
+    }
+
+    /// Call it before a link is moved or copied within its project. It may replace a file only if it leads elsewhere.
+    pub async fn require_spares_its_file(&self, link: &str, to: &str) -> Result<(), Error> {
+        if self.entry_at(to).await?.is_none_or(|old| old.attributes.kind != Kind::File) {
+            return Ok(());
+        }
+        // The link may come from an earlier state, and have gone since.
+        let present = self.entry_at(link).await?.filter(|link| link.attributes.kind == Kind::Link);
+        let Some(version) = present.and_then(|link| link.version) else { return Ok(()) };
+        let leads = match self.target_of(link.into(), version).await? {
+            Some(target) if target.entry.path != to => return Ok(()),
+            Some(_) => "to",
+            None => "that cannot be followed, and may lead to",
+        };
+        Err(broken(link, &format!("{leads} \"{}\", so it may not replace that file", printable(to))))
+    }
+
     async fn require_no_way_through(&self, path: &str) -> Result<(), Error> {
         let key = self.key(path);
         let latest = self.user.stat(&key, Pick::Latest, self.recency_at(&key).await).await?.value;

@@ -1,7 +1,7 @@
 //! The entries of a folder, a page at a time.
 
 use keel_client::{Kind, Lister};
-use keel_proof::{Key, ProjectId};
+use keel_proof::{Key, Listed, ProjectId};
 
 use crate::raw::{Handle, Links};
 use crate::{Entry, Error, Result};
@@ -50,6 +50,7 @@ impl Listing {
             // A page that is dropped, or not remembered, must be read again.
             let mut lister = self.lister.clone();
             let items = self.keel.remembering(lister.next()).await?;
+            self.require_no_link_above(&lister, items.as_deref()).await?;
             let Some(items) = items else {
                 self.lister = lister;
                 let absent = || Error::not_found(format!("there is no folder {:?}", self.prefix));
@@ -66,6 +67,21 @@ impl Listing {
             self.lister = lister;
             self.page = entries.into_iter();
         }
+    }
+
+    /// Looks once: at the first names, or at the end if there are none.
+    async fn require_no_link_above(
+        &mut self,
+        lister: &Lister<'static>,
+        page: Option<&[Listed]>,
+    ) -> Result<()> {
+        let Some(links) = &mut self.links else { return Ok(()) };
+        if self.exists || page.is_some_and(<[_]>::is_empty) {
+            return Ok(());
+        }
+        links.note(lister);
+        let look = links.require_none_above_listing(&self.prefix, page.map_or(0, <[_]>::len));
+        Ok(self.keel.remembering(Box::pin(look)).await?)
     }
 
     /// Gives each link of the page that `lister` has just read its target.

@@ -189,7 +189,12 @@ impl Project {
     /// Saves a copy of an open file or link, with its labels, if the condition holds. Within a ring, no bytes move.
     /// A copy from a private project into a plain one is [denied](crate::ErrorKind::Denied), but for [`Self::in_the_clear`].
     pub async fn copy(&self, source: &Reader, to: &str, condition: Condition) -> Result<Saved> {
-        self.create(to, condition)?.commit_copy(source).await
+        let writer = self.create(to, condition)?;
+        let from = &source.source.key;
+        if source.entry().attributes.kind == Kind::Link && from.project == self.id() {
+            self.require_spares_its_file(&from.path, to).await?;
+        }
+        writer.commit_copy(source).await
     }
 
     /// Makes the folder `to`, with the permissions and labels of `source`'s folder `from`, and none of its files. It
@@ -248,6 +253,9 @@ impl Project {
             };
             if !holds {
                 return Err(Cause::Conflict { latest, live }.into());
+            }
+            if kind == Kind::Link && live {
+                self.require_spares_its_file(from, to).await?;
             }
             let (from, to) = (from.into(), to.into());
             let moves = vec![(Move { from, version, content, to, replaces: latest, path_tag: None }, kind)];

@@ -29,17 +29,17 @@ def matches_and_below(tree: dict[str, Info], pattern: str, maxdepth: float) -> d
 
 
 def require_no_link_passed(infos: list[Info], pattern: str) -> None:
-    """Fails if the pattern could match something behind a link to a folder. It would leave that out unseen."""
-    links = [info for info in infos if "linked_folder" in info]
+    """Fails if the pattern could match something behind a link that leads to no file, and so may lead to a folder."""
+    links = [info for info in infos if info.get("islink") and info["read_as"][0] == info["name"]]
     if not links:
         return
     whole = re.compile(glob_translate(pattern))
     folders = [re.compile(glob_translate(pattern[: slash.start()])) for slash in re.finditer("/", pattern)]
     for link in links:
         if not whole.match(link["name"]) and any(folder.match(link["name"]) for folder in folders):
+            leads = f"to the folder {link['linked_folder']!r}" if "linked_folder" in link else "that cannot be followed"
             raise Invalid(
-                f"{pattern!r} goes through {link['name']!r}, which is a link to the folder {link['linked_folder']!r}; "
-                "name the folders themselves"
+                f"{pattern!r} goes through {link['name']!r}, which is a link {leads}; name the folders themselves"
             )
 
 

@@ -69,3 +69,37 @@ def test_nothing_behind_a_link_to_a_folder_passes_for_missing(fs, top):
     assert fs.glob(f"{top}/years/r*/*.csv") == [f"{top}/years/real/a.csv"]
     fs.rm(f"{top}/years/linked", recursive=True)
     assert fs.exists(f"{top}/store/in.csv") and not fs.exists(behind)
+
+
+@pytest.mark.parametrize("target", ["/data/store", "../../../store", "linked/deep", "real/../../store"])
+def test_no_pattern_passes_over_a_link_that_cannot_be_followed(fs, top, tmp_path, target):
+    (tmp_path / "data/years/far").symlink_to(target)
+    run("keel", "sync", tmp_path / "data", f"keel://{top}")
+    fs.rm(f"{top}/years/linked")
+    for pattern in ["years/*/*.csv", "**/*.csv"]:
+        with pytest.raises(keel.Invalid, match="cannot be followed"):
+            fs.glob(f"{top}/{pattern}")
+    assert fs.glob(f"{top}/years/r*/*.csv") == [f"{top}/years/real/a.csv"]
+
+
+def test_what_was_saved_behind_a_link_does_not_pass_for_its_folder(fs, top):
+    fs.pipe(f"{top}/years/linked/new", b"")
+    for call, path in [(fs.ls, "linked"), (fs.find, "linked"), (fs.glob, "linked/*")]:
+        with pytest.raises(keel.Invalid, match="is a link"):
+            call(f"{top}/years/{path}")
+
+
+def test_no_link_is_moved_or_copied_onto_its_own_file(fs, top):
+    link, target = f"{top}/csv/b.csv", f"{top}/store/c"
+    data = fs.cat(target)
+    for call in [fs.mv, fs.copy]:
+        with pytest.raises(keel.Invalid, match="may not replace"):
+            call(link, target, recursive=True)
+    assert fs.cat(link) == fs.cat(target) == data
+
+
+def test_a_link_to_a_folder_is_listed_as_itself(fs, top):
+    link = f"{top}/years/linked"
+    assert fs.info(link)["islink"] and link in fs.find(top)
+    fs.mv(link, f"{top}/years/moved", recursive=True)
+    assert fs.info(f"{top}/years/moved")["islink"]

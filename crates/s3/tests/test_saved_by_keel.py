@@ -163,6 +163,25 @@ def test_tools_read_a_link_as_its_file(user, project, tmp_path):
     assert read_tree(tmp_path / "aws") == read_tree(tmp_path / "rclone") == read_tree(folder)
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        "move {0}/store {0}/view",
+        "move --use-server-modtime {0}/store {0}/view",
+        "moveto {0}/store/x {0}/view/x",
+        "moveto {0}/view/x {0}/store/x",
+        "dedupe --by-hash --dedupe-mode newest {0}",
+    ],
+)
+def test_no_tool_takes_a_link_for_a_copy_of_its_file(user, project, tmp_path, command):
+    (tmp_path / "view").mkdir()
+    (tmp_path / "view/x").symlink_to("../store/x")
+    save(user, project, tmp_path, ["store/x"])
+    user.run("rclone", *command.format(f"keel:{project.name}/top").split())
+    left = [it["Key"] for it in project.list_objects_v2()["Contents"] if it["Key"].endswith("/x")]
+    assert {project.get(key) for key in left} == {b"store/x"}
+
+
 def test_s3_can_read_keels_history_and_cannot_erase_it(user, project):
     for body in [b"1", b"2", b"3"]:
         project.put("a", body)

@@ -5,6 +5,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use keel::raw::Links;
 use keel_client::{Attributes, Error, Kind, LeftBehind, Lister, Profile, Recency, User, WHOLE, origin_of};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
@@ -59,8 +60,8 @@ impl Session<'_> {
     pub async fn files_in(&self, folder: &Remote) -> Result<Vec<Stored>> {
         let (prefix, mut files) = (folder.join(""), Vec::new());
         let reader = self.user.reader_of(folder.project, &folder.address.project).await;
-        let mut lister =
-            Lister::new(&reader.with_context(|| folder.address.to_string())?, prefix.key(), "", self.recency);
+        let reader = reader.with_context(|| folder.address.to_string())?;
+        let mut lister = Lister::new(&reader, prefix.key(), "", self.recency);
         lister.skips_denied = LeftBehind::parse(&folder.address.project).is_some();
         while let Some(items) = lister.next().await.with_context(|| prefix.address.to_string())? {
             files.extend(items.into_iter().filter_map(|item| match item {
@@ -70,7 +71,11 @@ impl Session<'_> {
                 Listed::Folder { .. } => None,
             }));
         }
+        let path = &prefix.address.path;
+        let links = Links::new(&reader, Key::new(folder.project, ""), self.recency).after_reading(path);
+        let look = Box::pin(links.require_none_above_listing(path, files.len())).await;
         self.remember()?;
+        look.with_context(|| folder.address.to_string())?;
         if files.is_empty() && !folder.address.path.is_empty() {
             return Err(Error::NotFound("there is no such folder".into()))
                 .context(folder.address.to_string());

@@ -5,8 +5,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use keel::raw::save_staged;
-use keel_client::{Attributes, Error, Kind, Md5, Staged, Timestamp, User};
+use keel::raw::{Links, save_staged};
+use keel_client::{Attributes, Error, Kind, Md5, Recency, Staged, Timestamp, User};
 use keel_proof::{Condition, Key, Metadata, RequestId, VersionNumber};
 use tokio::io::AsyncRead;
 
@@ -72,6 +72,10 @@ impl Source {
             }
             Self::Stream(open) => (user.stage(key, md5.watch(open())).await?, Attributes::bare(Kind::File)),
             Self::Keel(file) => {
+                if file.attributes().kind == Kind::Link && file.key.project == key.project {
+                    let links = Links::new(user, Key::new(key.project, ""), Recency::Fresh);
+                    Box::pin(links.require_spares_its_file(&file.key.path, &key.path)).await?;
+                }
                 return Ok((user.stage_copy(&file.key, file.content, key).await?, file.state()));
             }
         };

@@ -130,6 +130,9 @@ impl Target {
     /// The version that the address names, which may be a delete, and the certified answer that it came in.
     pub async fn version(&self) -> Result<(Version, Certified<Option<Version>>)> {
         let found = self.project.look_up(&self.path, self.number).await?;
+        if found.value.is_none() {
+            self.project.require_no_link_above(&self.path).await?;
+        }
         let absent = || Failure::new(StatusCode::NOT_FOUND, "there is no such file or version");
         Ok((found.value.clone().ok_or_else(absent)?, found))
     }

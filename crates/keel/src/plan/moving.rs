@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Error as Cause, Pick, Recency, is_lease};
+use keel_client::{Error as Cause, Kind, Pick, Recency, is_lease};
 use keel_proof::limits::PATH_BYTES;
 use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
 
@@ -260,6 +260,12 @@ impl Ends {
             return Ok(if stays { Meets::KeptFolder } else { Meets::Nothing });
         }
         if self.existing == Existing::Replace {
+            if file.attributes().kind == Kind::Link && self.is_one_project() {
+                self.destination
+                    .require_spares_its_file(&file.path, &old.path)
+                    .await
+                    .about("nothing was moved")?;
+            }
             let loses_nothing = !is_wider && self.has_same_bytes(file, old).await;
             return Ok(if loses_nothing { Meets::Nothing } else { Meets::Another(old.content.size) });
         }

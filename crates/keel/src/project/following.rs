@@ -1,29 +1,34 @@
 //! A project's reads that [follow links](crate::raw::Links).
 
+use keel_client::Recency;
 use keel_proof::{Key, Version};
 
 use crate::links::Links;
-use crate::{Error, ErrorKind, Project, Reader, Result};
+use crate::{Error, Project, Reader, Result};
 
 impl Project {
     /// The same project, for a reader of data. [`Self::open`] gives the file that a link leads to, and each link's
     /// [`Entry`](crate::Entry) has its target. A link leads to a file only by a relative path that stays in the project.
-    /// To open any other, or a path through it, is [invalid](ErrorKind::Invalid). Changes still act on the link itself.
+    /// To open any other, or a path through it, is [invalid](crate::ErrorKind::Invalid). Changes still act on the link itself.
     pub fn following_links(&self) -> Self {
         Self { follows_links: true, ..self.clone() }
     }
 
     /// As [`Self::find`] for the latest version, with links followed. Returns the path of the file too.
     pub async fn find_followed(&self, path: &str) -> Result<(String, Version)> {
-        match self.find(path, None).await {
-            Ok(found) if Links::is_link(path, &found.value) => self.file_behind(path).await,
-            Ok(found) => Ok((path.into(), found.value)),
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                self.keel.remembering(Box::pin(self.links_after(path).require_none_above(path))).await?;
-                Err(error)
-            }
-            Err(error) => Err(error),
-        }
+        let found = self.find(path, None).await?.value;
+        if Links::is_link(path, &found) { self.file_behind(path).await } else { Ok((path.into(), found)) }
+    }
+
+    /// Call it before you report that a read has found nothing at this path. It fails if the path goes through a link.
+    pub async fn require_no_link_above(&self, path: &str) -> Result<()> {
+        Ok(self.keel.remembering(Box::pin(self.links_after(path).require_none_above(path))).await?)
+    }
+
+    /// Fails if the link would take the place of the file that it leads to, whose bytes would then be in no file.
+    pub(crate) async fn require_spares_its_file(&self, link: &str, to: &str) -> Result<()> {
+        let links = Links::new(&self.keel.user, Key::new(self.id(), ""), Recency::Fresh);
+        Ok(Box::pin(links.require_spares_its_file(link, to)).await?)
     }
 
     /// As [`Self::open_found`], but a link gives the file that it leads to. Only its latest version does.
@@ -50,10 +55,9 @@ impl Project {
     /// The error for a path at which a read has just found nothing.
     pub(super) async fn missing(&self, path: &str) -> Error {
         if self.follows_links
-            && let Err(error) =
-                self.keel.remembering(Box::pin(self.links_after(path).require_none_above(path))).await
+            && let Err(error) = self.require_no_link_above(path).await
         {
-            return error.into();
+            return error;
         }
         self.no_file(path)
     }

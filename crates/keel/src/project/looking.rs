@@ -33,6 +33,7 @@ impl Project {
             (None, Some(number)) => format!("there is no version {number}"),
             (None, None) => "there is no such file".into(),
         };
+        self.require_no_link_above(path).await?;
         Err(Error::not_found(why))
     }
 
@@ -146,6 +147,7 @@ impl Project {
             }
         }
         if files.is_empty() && !folder.is_empty() {
+            self.require_no_link_above(&prefix).await.about(self.address(folder))?;
             return Err(Error::not_found("there is no such folder".into()).about(self.address(folder)));
         }
         Ok(files)

@@ -201,7 +201,7 @@ async fn source(account: &Account, source: &CopySource, headers: &HeaderMap) -> 
     {
         fail!(PreconditionFailed, "the source is not as the condition requires");
     }
-    Ok((found, version_id.is_some(), bucket.user.earlier().is_some()))
+    Ok((found.for_a_copy(), version_id.is_some(), bucket.user.earlier().is_some()))
 }
 
 fn source_range(asked: Option<&str>, size: u64) -> Result<Range<u64>> {

@@ -18,7 +18,7 @@ use super::multipart::part_number;
 use super::render;
 use super::render::Reply;
 use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId};
-use crate::bucket::{LOST_ETAG, Labels, is_link};
+use crate::bucket::{LOST_ETAG, Labels, date_of_link, is_link};
 use crate::failure::{Failure, Result, fail};
 
 /// A version of an object that is not a delete marker.
@@ -199,11 +199,21 @@ impl Found {
         let target = Box::pin(links.after_reading(path).file_behind(path)).await?;
         let version = target.entry.version.expect("a link leads to a file");
         self.content = version.content.expect("a file has content");
-        self.object = Object { time: target.since, ..Object::with_id(version.clone(), VersionId::Null) };
+        let file = Object::with_id(version.clone(), VersionId::Null);
+        let labels = file.labels.through_a_link(self.content);
+        self.object = Object { time: date_of_link(&version, target.since), labels, ..file };
         self.target = Some((bucket.key(&target.entry.path), version));
         self.id = None;
         self.bytes = None;
         Ok(())
+    }
+
+    /// For a copy, which is a file of its own: a link has all its file's labels.
+    pub fn for_a_copy(mut self) -> Self {
+        if let Some((_, file)) = &self.target {
+            self.object.labels = Labels::of_version(file.metadata.clone());
+        }
+        self
     }
 
     pub fn etag(&self) -> String {

@@ -10,7 +10,7 @@ use s3s::{S3Request, dto};
 use super::render::Reply;
 use super::render::{self, Names};
 use super::resume::{Resume, decoded};
-use crate::bucket::{Account, Bucket, LOST_ETAG, Labels, Listing, is_link, path_of};
+use crate::bucket::{Account, Bucket, LOST_ETAG, Labels, Listing, date_of_link, is_link, path_of};
 use crate::failure::Result;
 
 struct ListRequest<'a> {
@@ -165,9 +165,7 @@ impl ListRequest<'_> {
             }
         }
         if let Some(links) = &listing.links {
-            if files.is_empty() && page.folders.is_empty() {
-                Box::pin(links.require_none_above(self.prefix)).await?;
-            }
+            Box::pin(links.require_none_above_listing(self.prefix, files.len() + page.folders.len())).await?;
             follow(links, &mut files).await?;
         }
         let mut doubted = Vec::new();
@@ -185,9 +183,12 @@ impl ListRequest<'_> {
         Ok(page)
     }
 
-    fn object(&self, File { name, version, time, .. }: File) -> Option<dto::Object> {
+    fn object(&self, File { name, holder, version, time }: File) -> Option<dto::Object> {
         let content = version.content?;
-        let labels = Labels(version.metadata);
+        let mut labels = Labels(version.metadata);
+        if holder.is_some() {
+            labels = labels.through_a_link(content);
+        }
         let checksum = labels.checksum();
         Some(dto::Object {
             key: Some(self.names.of(&name)),
@@ -219,8 +220,8 @@ async fn follow(links: &Links, files: &mut [File]) -> Result<()> {
             && let Some(version) = target.entry.version
         {
             link.holder = Some(target.entry.path);
+            link.time = date_of_link(&version, target.since);
             link.version = version;
-            link.time = target.since;
         }
     }
     Ok(())

@@ -56,6 +56,9 @@ pub async fn list_object_versions(
             None => break,
         }
     }
+    if let Some(links) = &listing.links {
+        Box::pin(links.require_none_above_listing(prefix, size - page.room)).await?;
+    }
 
     let next = page.last.filter(|_| page.is_truncated);
     Ok(names.reply(ListObjectVersionsOutput {

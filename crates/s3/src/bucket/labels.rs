@@ -9,7 +9,7 @@ use http::header::CONTENT_ENCODING;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use keel_client::ETAG_LABEL;
 use keel_proof::content::Content;
-use keel_proof::{Metadata, PublicKey, VersionNumber};
+use keel_proof::{Hash, Metadata, PublicKey, VersionNumber};
 
 use crate::checksum::{Algorithm, Checksum};
 use crate::failure::{Result, fail};
@@ -25,6 +25,8 @@ const COPIED_OVER: &str = "s3.copied-over";
 const ORIGIN: &str = "s3.origin";
 
 const MODE: &str = "x-amz-meta-mode";
+/// The labels in which tools keep a file's time and its MD5.
+const COMPARED: [&str; 3] = ["x-amz-meta-mtime", "x-amz-meta-md5chksum", "x-amz-meta-s3cmd-attrs"];
 
 const USER_METADATA_PREFIX: &str = "x-amz-meta-";
 pub const STANDARD_HEADERS: [&str; 6] = [
@@ -67,6 +69,17 @@ impl Labels {
             labels.set(MODE, format!("0{mode}"));
         }
         labels
+    }
+
+    /// A file's labels, as a link to it shows them.
+    ///
+    /// ⚠ A tool deletes a file once it finds a copy. So the ETag is another, and no MD5, and the file's time is left out.
+    pub fn through_a_link(mut self, content: Content) -> Self {
+        let own = Hash::of("keel/s3/link/1", &self.etag(content));
+        let parts = self.part_count().unwrap_or(1);
+        self.set(ETAG_LABEL, format!("{}-{parts}", hex::encode(&own.0[..16])));
+        self.0.retain(|name, _| !COMPARED.contains(&name.as_str()));
+        self
     }
 
     /// The headers of a request that describe the object it writes.

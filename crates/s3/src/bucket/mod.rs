@@ -19,11 +19,12 @@ mod write;
 
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use keel::raw::{Handle, Links};
 use keel_client::{Attributes, Kind, Recency, User, name_at};
 use keel_http::Budget;
-use keel_proof::{Key, Metadata, ProjectId, Time};
+use keel_proof::{Key, Metadata, ProjectId, Time, Version};
 
 use crate::failure::{Result, fail};
 use crate::serving::Serving;
@@ -168,6 +169,12 @@ impl Bucket<'_> {
     pub fn links(&self) -> Option<Links> {
         self.links_top.map(|top| Links::new(self.user, self.key(top), self.recency))
     }
+}
+
+/// The date of a link to this file. `since` is the newest on its way. It is never the file's own, or a tool would take
+/// the link for a copy.
+pub fn date_of_link(file: &Version, since: Time) -> Time {
+    since.max(file.original_time() + Duration::from_secs(1))
 }
 
 /// Whether an object is a link to be followed. What S3 saved is returned as it was saved, as in a backup of links.

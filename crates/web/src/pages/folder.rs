@@ -22,6 +22,9 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
     let (mut window, right, retention) =
         tokio::try_join!(view.read(&target, Scan::Level), target.right(), Retention::of(&target))?;
     let exists = path.is_empty() || !window.items.is_empty() || !view.has_all(&window);
+    if !exists {
+        target.project.require_no_link_above(path).await?;
+    }
     // The empty file that marks this folder is not listed.
     window.items.retain(
         |item| !matches!(item, Listed::File { path: own, version } if own == path && version.size() == 0),

@@ -10,7 +10,7 @@ use serde_json::json;
 use super::address::Address;
 use super::folder::{Attributes, Kind};
 use super::show::{self, Line};
-use super::user_ctx::{UserCtx, not_found};
+use super::user_ctx::UserCtx;
 
 /// Show how much the live files in a folder take. `keel project show` counts old versions too.
 #[derive(clap::Args)]
@@ -48,7 +48,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         }
     }
     if !exists {
-        return Err(not_found(&folder, "there is no such folder"));
+        return Err(user_ctx.absent(&folder, "there is no such folder").await);
     }
     user_ctx.show(below.iter().map(|(name, sum)| sum.line(&folder.join(name))).chain([total.line(&folder)]))
 }

@@ -7,7 +7,7 @@ use keel_proof::{Version, VersionNumber};
 
 use super::address::Address;
 use super::show::{self, Line};
-use super::user_ctx::{UserCtx, not_found};
+use super::user_ctx::UserCtx;
 
 /// Show a file's versions, newest first. Versions that have expired or been erased are left out.
 #[derive(clap::Args)]
@@ -35,7 +35,7 @@ pub async fn run(user_ctx: &UserCtx, Args { address, limit }: &Args) -> Result<(
         let authors = user_ctx.keel.identities(versions.iter().map(|version| version.author).collect()).await;
         user_ctx.show(versions.iter().map(|version| line(address, version, &authors[&version.author])))?;
     }
-    before.map(drop).ok_or_else(|| not_found(address, "there is no such file"))
+    if before.is_none() { Err(user_ctx.absent(address, "there is no such file").await) } else { Ok(()) }
 }
 
 fn line(address: &Address, version: &Version, author: &Identity) -> Line {

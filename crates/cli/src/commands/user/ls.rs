@@ -10,7 +10,7 @@ use super::exit::usage;
 use super::folder::{Attributes, Kind};
 use super::project;
 use super::show::{self, Line, printable};
-use super::user_ctx::{UserCtx, not_found};
+use super::user_ctx::UserCtx;
 
 /// List a folder, or the paths that start with a prefix. With no address, list the projects that you may read.
 #[derive(clap::Args)]
@@ -50,7 +50,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         count = list(user_ctx, args, address).await?;
     }
     if count == 0 && !address.path.is_empty() {
-        Err(not_found(address, "there is nothing there"))
+        Err(user_ctx.absent(address, "there is nothing there").await)
     } else {
         Ok(())
     }

@@ -228,6 +228,13 @@ impl UserCtx {
         files
     }
 
+    /// The error for an address at which a read has just found nothing. If a link is on its way, it names that.
+    pub async fn absent(&self, address: &Address, why: &str) -> anyhow::Error {
+        let look =
+            async { anyhow::Ok(self.project_of(address).await?.require_no_link_above(&address.path).await?) };
+        look.await.map_or_else(|error| error.context(address.to_string()), |()| not_found(address, why))
+    }
+
     /// Fails if a file has the name of this folder, or of one above it.
     pub async fn require_room_for(&self, folder: &Address) -> Result<()> {
         Ok(self.project_to_save(folder).await?.require_room(&folder.join("").path).await?)

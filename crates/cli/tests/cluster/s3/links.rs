@@ -115,5 +115,56 @@ fn a_listing_shows_each_target_as_it_was_at_its_first_page() {
     let second =
         gateway.ask(&format!("GET /demo?continuation-token={token}&list-type=2&prefix=t%2F"), &[], "").1;
     assert_eq!(elements(&second, "Key"), ["t/c", "t/d"]);
-    assert_eq!(elements(&second, "ETag"), elements(&first, "ETag"));
+    assert_eq!(elements(&second, "Size"), elements(&first, "Size"));
+    let etags = elements(&second, "ETag");
+    assert_eq!(etags[0], etags[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_link_is_moved_or_copied_onto_its_own_file() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir -p t/store t/view; cd t; echo data > store/x; echo other > other; ln -s store latest
+         ln -s ../store/x view/x; ln -s view/x twice; ln -s latest/x behind; keel cp -r ./ keel://demo/",
+    );
+    let project = following(&shell, "demo").await;
+    for link in ["view/x", "twice", "behind"] {
+        shell.fails(&format!("mv keel://demo/{link} keel://demo/store/x"), 2, "may not replace that file");
+        let renamed = project.rename(link, "store/x", keel::Condition::Always).await;
+        assert_eq!(renamed.unwrap_err().kind(), ErrorKind::Invalid);
+    }
+    for command in ["mv -r", "cp -r", "sync --force"] {
+        shell.fails(&format!("{command} keel://demo/view keel://demo/store"), 2, "may not replace that file");
+    }
+    shell.run("mv keel://demo/twice keel://demo/other");
+    assert_eq!(shell.run("cat keel://demo/store/x keel://demo/other"), "data\ndata\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_behind_a_link_passes_for_missing_or_for_all() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p t/v2/b; cd t; echo 1 > v2/b/x; ln -s v2 latest; keel cp -r ./ keel://demo/");
+    let gateway = Gateway::start(&shell, "");
+    let project = following(&shell, "demo").await;
+    for command in ["ls", "stat", "log", "du", "verify", "rm -r"] {
+        shell.fails(&format!("{command} keel://demo/latest/b"), 2, "is a link to the folder");
+    }
+    assert_eq!(shell.run("ls keel://demo/latest"), "latest\n");
+    for _ in ["empty", "with a file that was saved there"] {
+        for command in ["sync", "cp -r", "diff"] {
+            shell.fails(
+                &format!("{command} keel://demo/latest/b keel://demo/v2/b"),
+                2,
+                "is a link to the folder",
+            );
+        }
+        for query in ["prefix=latest%2Fb%2F", "prefix=latest%2Fb%2F&versions="] {
+            assert_eq!(gateway.status(&format!("GET /demo?{query}"), &[], ""), 409);
+        }
+        assert_eq!(project.list("latest/b").collect().await.unwrap_err().kind(), ErrorKind::Invalid);
+        assert_eq!(gateway.status("PUT /demo/latest/b/new", &[], "new"), 200);
+    }
+    shell.run("rm -r --yes keel://demo/latest/b");
 }
