@@ -14,6 +14,9 @@ That SDK asks for encoded names, and sends `NextMarker` back as it came. S3 give
 
 A marker that is the gateway's own once it is decoded counts as that marker. Each marker whose name encoding would change now has the checked ending, in a snapshot too. The public gateway's sealed markers follow the same rule.
 
+One marker was still a bare name: where the next name is the same one, followed by a tab or a lower character. No ending that XML can hold sorts between those two.
+A later tester's random names found that. In an encoded listing that ending now begins with a zero byte.
+
 ## Cost
 
 A public listing of a snapshot in which every page ends at such a name must end within the hour that other public listings have.

@@ -13,3 +13,8 @@ Every argument that is a local path passes one check, which is put on the whole 
 ## Test
 
 `a_path_or_time_or_stream_that_could_mean_something_else_changes_nothing`, in `cli/tests/cluster/typed.rs`.
+
+## Python
+
+A later tester found that `fs.get` made a folder named `$HOME`, and `get_file` one named `~`. Both now expand `~`, as fsspec's users expect, and refuse the rest by the same rule.
+The test is `test_no_download_makes_a_folder_that_a_shell_was_meant_to_expand`.

@@ -11,10 +11,11 @@ from functools import partial
 from typing import Any
 
 from fsspec import AbstractFileSystem
-from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem
+from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem, WholeFileCacheFileSystem
 
 from . import _chain, _changes, _stale
 from ._draft import Draft
+from ._errors import Invalid
 from ._layers import layered
 from ._transaction import Deferred, Transaction
 from ._writer import Writer
@@ -54,10 +55,16 @@ def take_over() -> None:
             if name in ours:
                 return getattr(_OverKeel(cache), name)
         if (name in _READS or name in _ASYNCHRONOUS_READS) and _chain.ends_in_keel(cache):
+            if name == "_open" and not isinstance(cache, WholeFileCacheFileSystem):
+                return _refuse_blocks
             return partial(_read if name in _READS else _read_async, theirs(cache, name))
         return theirs(cache, name)
 
     CachingFileSystem.__getattribute__ = __getattribute__
+
+
+def _refuse_blocks(*_: object, **__: object) -> None:
+    raise Invalid("blockcache cannot keep parts of Keel's files; use simplecache or filecache, or no cache at all")
 
 
 def _read(call: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:

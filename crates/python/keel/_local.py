@@ -1,4 +1,4 @@
-"""What a local path stands for in `put`."""
+"""What a local path stands for in `put` and `get`."""
 
 import glob
 import math
@@ -15,6 +15,15 @@ from ._errors import Invalid
 from ._process import native
 from ._project import Keel
 from ._tree import Info
+
+
+def target(path: str | os.PathLike[str]) -> str:
+    """Expands `~`, as fsspec does. Like the command, it refuses anything else that was meant for a shell to expand."""
+    expanded = os.path.expanduser(path)
+    first = expanded.partition("/")[0]
+    if first in ("$HOME", "${HOME}") or first.startswith(("~", "$")) and not os.path.lexists(first):
+        raise Invalid(f"no shell has expanded {first!r}. Write the full path, or put ./ before it if that is its name")
+    return expanded
 
 
 def expand(path: str, recursive: bool, maxdepth: int | None) -> dict[str, Info]:

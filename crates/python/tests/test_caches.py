@@ -209,3 +209,9 @@ def test_a_fetch_that_is_under_way_hides_no_save(fs, cache, name, monkeypatch, i
         late = pool.submit(read)
         saved.set()
     assert (early.result(), late.result(), read()) == (b"old", b"new", b"new")
+
+
+def test_a_cache_of_blocks_is_refused_and_names_those_that_work(fs, name):
+    fs.pipe(f"{name}/a", b"bytes")
+    with pytest.raises(keel.Invalid, match="use simplecache"):
+        fsspec.open(f"blockcache::keel://{name}/a").open()

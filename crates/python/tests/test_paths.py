@@ -222,3 +222,17 @@ def test_a_put_names_a_pipe_and_does_not_wait_for_it(fs, name, tmp_path, pattern
     put = f"import fsspec; fsspec.filesystem('keel').put('{tmp_path}/{pattern}', '{name}/d', recursive=True)"
     ended = subprocess.run([sys.executable, "-c", put], capture_output=True, timeout=120)
     assert b"is a pipe" in ended.stderr and fs.find(name) == []
+
+
+def test_no_download_makes_a_folder_that_a_shell_was_meant_to_expand(fs, name, tmp_path, monkeypatch):
+    fs.pipe(path := f"{name}/a", b"bytes")
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    for call in [fs.get, fs.get_file, lambda path, to: fs.get([path], [to])]:
+        for to in ["$HOME/a", "${DATA}/a", "~nobody-here/a"]:
+            with pytest.raises(keel.Invalid, match="no shell has expanded"):
+                call(path, to)
+        call(path, "~/a")
+        (tmp_path / "home/a").unlink()
+    fs.get(path, "./$a")
+    assert sorted(os.listdir()) == ["$a", "home"]

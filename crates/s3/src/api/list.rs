@@ -81,7 +81,9 @@ pub async fn list_objects_after(
         marker: Some(list.names.of(input.marker.as_deref().unwrap_or_default())),
         max_keys: Some(list.size as i32),
         is_truncated: Some(page.next.is_some()),
-        next_marker: page.next.map(|(last, next)| list.names.of(&last.marker_before(bucket.project, &next))),
+        next_marker: page
+            .next
+            .map(|(last, next)| list.names.of(&last.marker_before(bucket.project, &next, list.names))),
         contents: Some(page.objects),
         common_prefixes: Some(page.folders),
         name: Some(input.bucket),

@@ -38,6 +38,11 @@ impl Names {
         if self.escaped { escaped(name) } else { name.to_owned() }
     }
 
+    /// XML can hold no lower character than a tab.
+    pub fn lowest_character(self) -> char {
+        if self.escaped { '\0' } else { '\t' }
+    }
+
     pub fn of_some(self, name: Option<&str>) -> Option<String> {
         name.map(|name| self.of(name))
     }

@@ -10,7 +10,7 @@ use keel_proof::state::Moment;
 use keel_proof::{Hash, Height, Key, KeyRange, ProjectId, Time, encode};
 use percent_encoding::percent_decode_str;
 
-use super::render;
+use super::render::{self, Names};
 use crate::failure::{Result, fail};
 
 /// In a token or a marker, this comes between the name and the state.
@@ -38,10 +38,11 @@ impl Resume {
 
     /// The `NextMarker` of `ListObjects`, which tools send back as it is. Whatever follows its name, it sorts before
     /// `next`. So a marker means the same place as a key with its text would, and nobody need tell the two apart.
-    pub fn marker_before(mut self, project: ProjectId, next: &str) -> String {
+    pub fn marker_before(mut self, project: ProjectId, next: &str, names: Names) -> String {
         if let Some(parting) = next.strip_prefix(&self.after).and_then(|rest| rest.chars().next()) {
-            // XML can hold no lower character than a tab.
-            let Some(lower) = ['!', '\t'].into_iter().find(|lower| *lower < parting) else {
+            let Some(lower) =
+                ['!', '\t', names.lowest_character()].into_iter().find(|lower| *lower < parting)
+            else {
                 return self.after;
             };
             self.after.push(lower);

@@ -245,7 +245,7 @@ fn a_listing_goes_on_at_a_marker_that_comes_back_still_encoded() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
-        "mkdir t; cd t; touch 'r 1' 'r 2' y=1 y=2; keel rm keel://demo/hello.txt; keel cp * keel://demo/
+        "mkdir t; cd t; touch 'r 1' \"$(printf 'r 1\\tb')\" 'r 2' y=1 y=2; keel rm keel://demo/hello.txt; keel cp * keel://demo/
         keel snapshot create keel://demo s",
     );
     let (own, public) = (Gateway::start(&shell, ""), Gateway::public(&shell, "keel://demo"));
@@ -258,6 +258,6 @@ fn a_listing_goes_on_at_a_marker_that_comes_back_still_encoded() {
             keys.extend(element(&page, "Key"));
             next = element(&page, "NextMarker");
         }
-        assert_eq!(keys, ["r%201", "r%202", "y%3D1", "y%3D2"], "{bucket}, public: {is_public}");
+        assert_eq!(keys, ["r%201", "r%201%09b", "r%202", "y%3D1", "y%3D2"], "{bucket}, public: {is_public}");
     }
 }
