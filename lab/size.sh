@@ -44,14 +44,13 @@ await() {
 timed() {
     local code start=$EPOCHREALTIME
     (enter user 6144; exec /usr/bin/time -o timed.txt -f '%e %M' timeout -s KILL --foreground "$limit" "$@" 2> timed.log) |
-        { read -r _ && echo "$EPOCHREALTIME" > first.txt; wc -l > lines.txt; }
+        { { read -r _ && echo "$EPOCHREALTIME"; } > first.txt; wc -l > lines.txt; }
     code=${PIPESTATUS[0]}
     read -r took megabytes < <(tail -1 timed.txt | awk '{ printf "%.2f %d\n", $1 + 0.005, $2 / 1000 }')
-    lines=$(($(< lines.txt) + 1)) first=never how="$took s, $megabytes MB"
-    [ ! -e first.txt ] || first=$(awk "{ printf \"%.2f\", \$1 - $start }" first.txt)
-    rm -f first.txt
+    lines=$(($(< lines.txt) + $(wc -l < first.txt))) first=never how="$took s, $megabytes MB"
+    [ ! -s first.txt ] || first=$(awk "{ printf \"%.2f\", \$1 - $start }" first.txt)
     ((code)) || return 0
-    how="ended with $code after $how (the limits are $limit s and 6 GiB) $(tail -1 timed.log)" took=never
+    how="ended with $code after $how (the limits are $limit s and 6 GiB)$(tail -1 timed.log | sed 's/^/: /')" took=never
     return 1
 }
 
@@ -165,7 +164,7 @@ row_listing() {
     size 5000000
     aged 4
     timed keel ls -r keel://p/t/
-    report "ls -r" "$how, $lines lines, the first after $(in_words "$first")" "300 MB, and 1 s" \
+    report "ls -r" "$how, $lines lines, the first: $(in_words "$first")" "300 MB, and 1 s" \
         "$took > 0 && $megabytes <= 300 && $first <= 1 && $lines == $files"
     timed keel du keel://p/t/
     report du "$how" "300 MB" "$took > 0 && $megabytes <= 300"
@@ -223,35 +222,39 @@ row_projects() {
 # The members' read calls, bytes read from the device and bytes written to it.
 counters() { for server in "${members[@]}"; do cat "/proc/${pid[$server]}/io"; done |
     awk '{ sum[$1] += $2 } END { printf "%.0f %.0f %.0f\n", sum["syscr:"], sum["read_bytes:"], sum["write_bytes:"] }'; }
-# Prints those for each call of a load, from a cold start. The start's own walk is over by then.
-costs() {
-    local before
+# Sets `cost` to those for each call of a load, with an empty page cache. The start's own walk is over by then.
+measure() {
+    local before server calls
     begin
     for server in "${members[@]}"; do await is_healthy "$server" || unsure "$server was not healthy within $limit s"; done
     evict
     before=$(counters)
     load read --rate 1000 --seconds 20
+    calls=$(field 'done' load.txt)
     load save --rate 1000 --seconds 40
+    calls=$((calls + $(field 'done' load.txt)))
     sleep 15
-    echo "$before $(counters)" | awk '{ printf "%.1f %.0f %.0f\n", ($4 - $1) / 6e4, ($5 - $2) / 6e4, ($6 - $3) / 6e4 }'
+    for server in "${members[@]}"; do [ -e "/proc/${pid[$server]}" ] || unsure "$server has ended"; done
+    read -r -a cost < <(echo "$before $(counters)" |
+        awk -v calls="$calls" '{ printf "%.1f %.0f %.0f\n", ($4 - $1) / calls, ($5 - $2) / calls, ($6 - $3) / calls }')
+    echo "$1: $(disk); saves: $(< load.txt)"
+    ((calls >= 59000)) || unsure "only $calls of 60000 calls were made, so the two loads would differ"
 }
 
 row_calibration() {
     local forged loaded nth names=("read calls" "bytes read from the device" "bytes written")
     size 5000000
     aged 4
-    echo "forged: $(disk)"
-    costs > forged.txt
-    read -r -a forged < forged.txt
+    measure forged
+    forged=("${cost[@]}")
     found 4
     memory=4096 start "${members[@]}"
     must keel-lab aged load fill p --files "$files"
     sleep 15
     stop "${members[@]}"
     start "${members[@]}"
-    echo "loaded: $(disk)"
-    costs > loaded.txt
-    read -r -a loaded < loaded.txt
+    measure loaded
+    loaded=("${cost[@]}")
     for nth in 0 1 2; do
         report "${names[nth]} for each call" "${forged[nth]} forged, ${loaded[nth]} loaded" "within 20%" \
             "${forged[nth]} <= 1.2 * ${loaded[nth]} && ${forged[nth]} >= 0.8 * ${loaded[nth]}"
