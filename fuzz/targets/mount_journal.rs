@@ -55,7 +55,7 @@ fn write(folder: &Path, steps: Vec<Step>) -> io::Result<Vec<Vec<u8>>> {
             }
             Step::Send => Event::Sent(Attempt { revision: change.revision, run: 1 }),
             Step::Write(..) | Step::RewriteLog => {
-                log.rewrite([(TOKEN, &change)].into_iter())?;
+                log.rewrite([(TOKEN, &change, &Default::default())].into_iter())?;
                 continue;
             }
         };
