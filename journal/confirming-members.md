@@ -29,12 +29,24 @@ All of these were weighed on paper. Only the chosen ones were built.
 A writer no longer compares the keyring's copies in later rings, and JA5's design is not needed. The replay of ended rights in `accept-loss` stays whole. It is what corrects the list before an owner confirms it,
 and what takes a right away again after someone else has confirmed a wrong one. The first plan was to delete it, and that would have made a bulk confirmation undo each lost `unshare` for good.
 
+## What a first try at breaking it found
+
+A model found six bugs in half an hour, [NR1](bugs/NR1.md) to [NR6](bugs/NR6.md). They had three causes.
+
+| cause | cure | what we did not do |
+|---|---|---|
+| The rule saw only people's own grants. | A recovery key is suspended too. The list shows each group's people, and each holder who will be dropped. | Suspend a group until its manager confirms it. That is a second confirmation, and the owner could not end it. |
+| Entries were made before the lost ones were back. | `accept-loss` puts back all that an owner has seen. No review makes one meanwhile, nor a `share` that needs none. | Refuse every entry until the confirmation. An owner must be able to `unshare` first. |
+| A restored entry brought no right with it. | A lowered right is repeated from the profile's note, as in a plain project. A raised one is repeated by hand. | Give each restored entry's holders their rights. That ends NR4 to NR6 in part or whole, but an owner who saw a promotion and missed the later removal would let that person back in. |
+
+Our first draft only added the notes. A keyring's entry was no decision under rule W8, so an old note would have undone another owner's later `share`, with no loss at all.
+
 ## Costs and limits
 
 - A right that is not cached takes two more lookups in one small section. That was not timed.
 - `keel status` asks about each project of a ring that has ever had such a recovery, 128 at a time. It reports the unconfirmed ones and stays healthy, since an abandoned project would otherwise warn for ever.
 - An owner whose own removal or revocation was lost is an owner again, and can read and confirm.
-- An owner who confirms a private project without having seen its lost entries forks the keyring for those who have, as any `share` did before.
+- An owner who confirms a private project without having seen its lost entries forks the keyring for those who have, as any `share` did before ([CL12c](bugs/CL12c.md)).
 - A private project with no owner who holds the key cannot be confirmed. `keel admin set-owner` lets a member read it.
 - A store that an earlier release recovered has no mark, and stays open. If that recovery took a change of key from a first ring, and no owner has changed the keyring since, a writer no longer notices.
 - If a ring was recovered under clocks that were far ahead, each project that is created there before that date needs a confirmation.

@@ -22,7 +22,7 @@ Whoever has the file can still make any enrolled user an owner, with no consent 
 ### Keys of earlier releases
 
 They have an owner's grant, and only the keyring says what they are. A ring could decode each keyring at the upgrade. But that work is not bounded, later rings lack the entries from before ruleset 2, and a split project's rings would differ while they upgrade one by one.
-So an owner's first review lowers the grant. Until then such a key is what it was.
+So an owner's first review lowers the grant. Until then such a key is what it was ([OP38b](bugs/OP38b.md)).
 
 **A wrong first draft** lowered it as `share` would. If another owner had removed the key since the review's read, that would have given it the new project key. The change now goes with an empty entry, whose position makes it conditional.
 
@@ -37,7 +37,7 @@ Only an owner can make a key, so the question is how her client learns of the re
 | Put the revoked members in the keyring's answer | Every reader and writer would pay for a proof that only owners use. |
 | **A page of members says who is revoked, and an owner reads it while she waits for another read** | Chosen. |
 
-Two calls start a review, and every interface passes through one of them. The lookup of a name starts one beside its own read, so that `keel ls` counts as a command. It gives up quietly. The renewal of a writer's lease starts one too, and an owner's save fails if that does.
+Two calls start a review, and every interface passes through one of them. The lookup of a name starts one beside its own read, so that `keel ls` counts as a command. It gives up quietly, and any member's does it, since she may have been promoted ([NR7](bugs/NR7.md)). The renewal of a writer's lease starts one too, and an owner's save fails if that does.
 An owner's command thus sends one more request, to the same nearby server, and a busy writer one every 3 s. Only a profile that does not yet know that it is an owner waits for one more answer, once.
 Over the lab's delays, on a busy machine, an owner's `keel cp` of a small file took 385 ms against 401 ms with 569b872d, and her `cat` 184 ms against 189 ms. Those are medians of 21 runs.
 
@@ -45,7 +45,7 @@ A review may be 5 s old, so `admin revoke` waits that long if the cluster has a 
 
 **Keys that the revoked member brought in stay.** `unshare` makes the owner choose, and a review cannot ask. Removing them would empty most projects when their founder leaves. Removing only those that are not enrolled would cut off pipelines and outside colleagues unasked. They are listed, and `unshare` with `--added-keys remove` still works afterwards.
 
-**Her recovery keys go,** since each would get the new key. That can leave a project with none. The command says so, a gateway logs it, and `project show` and the site keep warning. A Python program is told nothing.
+**Her recovery keys go,** since each would get the new key. That can leave a project with none. The command says so, a gateway logs it, and `project show` and the site keep warning. A Python program is told nothing ([OP38c](bugs/OP38c.md)).
 
 ## Deciding on a recovery key
 

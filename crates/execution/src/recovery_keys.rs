@@ -15,6 +15,8 @@ impl Execution {
         self.require_governed(request.key.project)?;
         self.require_recovery_key(request)?;
         require(!self.state.is_revoked(&request.author)?, Refusal::Denied)?;
+        // Rule W24: the recovery may have lost this key's removal.
+        self.require_confirmed(request.key.project)?;
         self.require_first_ring(request)?;
         self.require_turn(request)?;
         let record = Record::from_metadata(&self.version_in(enrolment)?.1.metadata);

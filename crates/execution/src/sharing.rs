@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use keel_proof::guard::Subject;
 use keel_proof::removal::Closure;
 use keel_proof::state::Note;
 use keel_proof::{Blob, ProjectId, PublicKey, Refusal, Request, Right, Ruleset};
@@ -47,6 +48,13 @@ impl Execution {
         let follows_an_entry = position == 0 || self.state.has_keyring_entry(project, position - 1)?;
         require(follows_an_entry && !self.state.has_keyring_entry(project, position)?, Refusal::Outdated)?;
         self.change_rights(project, grants)?;
+        // Rule W8, so that no earlier decision is repeated over this one.
+        for (user, right) in grants {
+            let keeps_her_own_right = *user == request.author && *right == Some(Right::Own);
+            if self.follows(Ruleset::FOURTH) && !keeps_her_own_right {
+                self.note_decided(project, &Subject::Right(*user))?;
+            }
+        }
         Ok(self.state.set_keyring_entry(project, position, entry)?)
     }
 

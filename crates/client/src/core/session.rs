@@ -248,13 +248,16 @@ impl Session {
     }
 }
 
-/// Whether the request may go to a private project: its metadata is encrypted, and it does not change rights
+/// Whether the request may go to a private project: its metadata is encrypted, and it removes nobody
 /// without the keyring. Every request with content has metadata, so this check covers content too.
 fn is_fit_for_a_private_project(request: &Request) -> bool {
     let is_bare_delete =
         matches!(&request.op, Op::Stage(it) if it.content.is_none() && it.metadata.is_empty());
-    (is_bare_delete || request.metadata().is_none_or(envelope::is_sealed))
-        && !matches!(request.op.unguarded(), Op::Share { .. })
+    let needs_an_entry = match request.op.unguarded() {
+        Op::Share { grants } => !matches!(grants[..], [(_, Some(_))]),
+        _ => false,
+    };
+    (is_bare_delete || request.metadata().is_none_or(envelope::is_sealed)) && !needs_an_entry
 }
 
 fn names_a_version_of_era_0(op: &Op) -> bool {

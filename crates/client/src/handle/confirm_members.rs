@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use keel_proof::catalog::group_key;
 use keel_proof::guard::Moment;
 use keel_proof::{Era, Found, Key, Op, ProjectId, PublicKey, Query, Refusal, Right};
 
 use super::User;
 use super::settings::Grant;
 use super::snapshots::unless_a_ring_only_differs;
-use crate::{Certified, Error, Identity, Recency};
+use crate::{Certified, Error, Identity, IdentityKind, Recency, Role};
 
 /// So many changes of rights fit in any request.
 const GRANTS_AT_ONCE: usize = 1024;
@@ -19,8 +20,11 @@ pub struct MemberList {
     project: ProjectId,
     /// Each has the least right that any of the project's rings gives her.
     pub members: Vec<(Identity, Right)>,
-    /// Whoever has been revoked, or has a right in some of the rings only.
-    pub dropped: Vec<Identity>,
+    /// Who is in each of the groups among them.
+    pub groups: BTreeMap<PublicKey, Vec<Identity>>,
+    /// Whoever has been revoked, has a right in some of the rings only, or holds the key and has no right. Each comes with
+    /// her role in a private project's keyring.
+    pub dropped: Vec<(Identity, Option<Role>)>,
     /// What makes every ring's list this one. It only lowers rights.
     changes: Vec<Grant>,
     /// The era of each ring, by its first path.
@@ -50,8 +54,14 @@ impl User {
         Ok(true)
     }
 
-    /// The list that [`Self::confirm_members`] would leave in a project that this user owns.
+    /// The list that [`Self::confirm_members`] would leave in a project that this user owns. A private one's lost entries
+    /// are put back first.
     pub async fn members_to_confirm(&self, project: ProjectId) -> Result<MemberList, Error> {
+        let holders = if project.is_private() {
+            Box::pin(self.holders_with_lost_entries(project)).await?
+        } else {
+            BTreeMap::new()
+        };
         let seen =
             Moment::of(&self.watermarks(&Key::new(project, ""), Recency::Fresh).await?.certificate.header);
         // A ring that is level with the first takes nothing more from the dropped history.
@@ -68,13 +78,44 @@ impl User {
             rings.push(here.value);
         }
         eras.dedup_by_key(|(_, era)| *era);
-        let keys = rings.iter().flat_map(BTreeMap::keys).copied();
-        let mut list =
-            MemberList { project, members: Vec::new(), dropped: Vec::new(), changes: Vec::new(), eras, seen };
+        let keys = rings.iter().flat_map(BTreeMap::keys).chain(holders.keys()).copied();
+        let mut list = MemberList {
+            project,
+            members: Vec::new(),
+            groups: BTreeMap::new(),
+            dropped: Vec::new(),
+            changes: Vec::new(),
+            eras,
+            seen,
+        };
         for who in self.identities(Vec::from_iter(keys)).await.into_values() {
-            list.add(who, &rings);
+            let role = holders.get(&who.key).map(|holder| holder.role);
+            list.add(who, role, &rings);
+        }
+        for (who, _) in &list.members {
+            if let Some(people) = self.people_in(who).await? {
+                list.groups.insert(who.key, people);
+            }
         }
         Ok(list)
+    }
+
+    /// Who can use this member's right, if it is a group. The recovery may have lost a removal from that too.
+    async fn people_in(&self, member: &Identity) -> Result<Option<Vec<Identity>>, Error> {
+        let user = self.past_losses();
+        let is_group = match member.kind {
+            IdentityKind::Group { .. } => true,
+            IdentityKind::Unknown => {
+                user.record(group_key(&member.key), Recency::NEVER_BACKWARD).await?.is_some()
+            }
+            IdentityKind::User { .. } | IdentityKind::NotEnrolled => false,
+        };
+        if !is_group {
+            return Ok(None);
+        }
+        let memberships = user.memberships(Some(member.key), Recency::Fresh).await?;
+        let keys = Vec::from_iter(memberships.iter().filter(|it| it.is_member).map(|it| it.user));
+        Ok(Some(user.identities(keys).await.into_values().collect()))
     }
 
     /// Makes this the list in each of the project's rings, gives a private project a new key, and ends the wait.
@@ -103,9 +144,9 @@ impl User {
         let holders = self.holders_with_lost_entries(list.project).await?;
         let is_listed = |key: &PublicKey| list.members.iter().any(|(who, _)| who.key == *key);
         let mut changes =
-            BTreeMap::from_iter(holders.iter().filter(|it| !is_listed(it)).map(|it| (*it, None)));
+            BTreeMap::from_iter(holders.keys().filter(|it| !is_listed(it)).map(|it| (*it, None)));
         for (key, right) in &list.changes {
-            changes.insert(*key, right.filter(|_| holders.contains(key)));
+            changes.insert(*key, right.filter(|_| holders.contains_key(key)));
         }
         self.change_key(list.project, Vec::from_iter(changes)).await.or_else(unless_a_ring_only_differs)
     }
@@ -120,7 +161,7 @@ impl User {
 }
 
 impl MemberList {
-    fn add(&mut self, who: Identity, rings: &[BTreeMap<PublicKey, Right>]) {
+    fn add(&mut self, who: Identity, role: Option<Role>, rings: &[BTreeMap<PublicKey, Right>]) {
         let rights = Vec::from_iter(rings.iter().map(|ring| ring.get(&who.key).copied()));
         let least = if who.is_revoked() { None } else { rights.iter().copied().min().flatten() };
         if rights.iter().any(|right| *right != least) {
@@ -128,7 +169,7 @@ impl MemberList {
         }
         match least {
             Some(right) => self.members.push((who, right)),
-            None => self.dropped.push(who),
+            None => self.dropped.push((who, role)),
         }
     }
 }

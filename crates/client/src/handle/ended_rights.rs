@@ -16,7 +16,7 @@ use crate::profile::shelf;
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum PlaceOfRight {
     Group(PublicKey),
-    /// Not a private one, whose keyring has its removals.
+    /// A private one's removals are not noted, since its keyring has them.
     Project(ProjectId),
 }
 

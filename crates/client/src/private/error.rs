@@ -48,7 +48,10 @@ pub enum PrivacyError {
          if you are sure that the private one was removed, run `keel project forget {0}`"
     )]
     NameChanged(String),
-    #[error("only an owner who was given the key as an owner can share a private project")]
+    #[error(
+        "only an owner who was given the key as an owner can share a private project, or confirm it; \
+         if a recovery has lost your handover, repeat your `keel share --right owner`"
+    )]
     NotOwner,
     #[error(
         "a recovery key makes only an enrolled user an owner; ask for an invitation, and run `keel login`"

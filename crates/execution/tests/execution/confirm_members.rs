@@ -179,3 +179,36 @@ fn w24_a_later_ring_is_not_opened_by_a_confirmation_from_before_its_loss() {
     second.follow_log_of(&first);
     assert!(second.guest_has_her_right(id));
 }
+
+/// NR1.
+#[test]
+fn w24_a_recovery_key_makes_no_owner_until_the_members_are_confirmed() {
+    let (mut ring, catalog) = (shared(), Ring::catalog());
+    let grants = vec![(public(STRANGER), Some(Right::Recover))];
+    assert_eq!(ring.run(OWNER, file(""), Op::Share { grants }), DONE);
+    ring.lose_and_reopen();
+    let recover = Op::Recover { owner: public(GUEST), enrolment: catalog.fact(&user(GUEST, false)).into() };
+    assert_eq!(ring.run(STRANGER, file(""), recover.clone()), UNCONFIRMED);
+    assert_eq!(ring.confirm(OWNER, project().id, ring.era()), DONE);
+    assert_eq!(ring.run(STRANGER, file(""), recover), DONE);
+}
+
+#[test]
+fn w8_no_earlier_decision_is_repeated_over_a_keyrings_entry() {
+    let mut ring = shared();
+    let before = guard::Moment::of(&ring.tip.header);
+    let grants = Vec::from([OWNER, GUEST].map(|user| (public(user), Some(Right::Own))));
+    assert_eq!(
+        ring.run(OWNER, file(""), Op::AppendToKeyring { position: 0, entry: vec![1].into(), grants }),
+        DONE
+    );
+    assert_eq!(
+        ring.run(OWNER, file(""), share_with_guest().guarded(before)),
+        Outcome::Refused(Refusal::Overtaken)
+    );
+    // An owner does not hold off her own removal in that way.
+    assert_eq!(
+        ring.run(GUEST, file(""), Op::Share { grants: vec![(public(OWNER), None)] }.guarded(before)),
+        DONE
+    );
+}

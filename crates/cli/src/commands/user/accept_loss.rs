@@ -24,11 +24,12 @@ pub async fn run(user_ctx: &UserCtx) -> Result<()> {
     }
     user_ctx.show(lines)?;
     // A loss that has been accepted is never reported again, so a ring that is down must not put these off.
-    let (ended, restored, retired) = tokio::join!(
-        super::ended_rights::end_again(user_ctx),
-        user.restore_lost_keys(),
-        user.retire_lost_snapshots()
-    );
+    let rights = async {
+        // She may have lowered her own right, and needs it to put a keyring back.
+        let restored = user.restore_lost_keys().await;
+        (restored, super::ended_rights::end_again(user_ctx).await)
+    };
+    let ((restored, ended), retired) = tokio::join!(rights, user.retire_lost_snapshots());
     ended.context("someone whom you removed may have her right back, so run this again")?;
     restored
         .context("a private project may be back under a key that a removed member has, so run this again")?;

@@ -163,3 +163,78 @@ fn w24_a_restore_that_undoes_a_revocation_gives_that_key_no_new_work() {
     succeeds(&mut scene.0.order(&["confirm"]));
     fails(&mut scene.keel("ada", "cat keel://reef/new"), 6, "may not read");
 }
+
+/// NR2.
+#[test]
+fn w24_an_owner_is_shown_who_is_in_each_group_that_she_confirms() {
+    let mut scene = Scene::with_eve();
+    succeeds(&mut scene.0.order(&["group", "lab", "--manager", "ada"]));
+    scene.run("ada", "group add lab eve");
+    scene.run("una", "project create reef");
+    scene.run("una", "share reef @lab");
+    scene.fail(&SPARES, |scene| _ = scene.run("ada", "group remove lab eve"));
+    succeeds(&mut scene.recover(&[]));
+    fails(&mut scene.keel("una", "project confirm reef"), 2, &scene.key_of("eve"));
+    assert!(scene.run("una", "project confirm reef --yes --json").contains(&scene.key_of("eve")));
+}
+
+/// NR4 and NR6.
+#[test]
+fn w24_a_private_projects_lost_demotions_are_repeated_and_its_lost_recovery_key_is_named() {
+    let mut scene = Scene::with_eve();
+    scene.run("una", "project create trial --private --no-recovery-key");
+    scene.run("una", "cp precious keel://trial/old");
+    scene.share_privately("ada", "owner");
+    scene.share_privately("eve", "write");
+    scene.lose(&SPARES, |scene| {
+        for person in ["ada", "eve"] {
+            scene.run("una", &format!("share trial {} --right read", scene.key_of(person)));
+        }
+        scene.run("una", "project recovery-key trial trial.recovery");
+    });
+    scene.run("una", "accept-loss");
+    let said = scene.says("una", "project confirm trial --yes", 0);
+    assert!(said.contains("a recovery key that will no longer work"), "{said}");
+    assert!(said.contains("has no recovery key"), "{said}");
+    for person in ["ada", "eve"] {
+        assert_eq!(scene.run(person, "cat keel://trial/old"), "precious");
+        assert_eq!(scene.keel(person, "rm keel://trial/old").output().unwrap().status.code(), Some(6));
+    }
+}
+
+/// NR5.
+#[test]
+fn w24_a_lost_handover_of_a_private_project_can_be_repeated() {
+    let mut scene = Scene::with_eve();
+    scene.run("una", "project create trial --private --no-recovery-key");
+    scene.share_privately("eve", "write");
+    scene.lose(&SPARES, |scene| {
+        scene.share_privately("ada", "owner");
+        scene.run("una", &format!("share trial {} --right write", scene.key_of("una")));
+    });
+    forget(&scene.0.path("ada"));
+    scene.run("una", "accept-loss");
+    fails(&mut scene.keel("una", "project confirm trial --yes"), 6, "repeat your `keel share");
+    scene.run("una", &format!("share trial {} --right owner", scene.key_of("ada")));
+    scene.run("una", "accept-loss");
+    scene.run("ada", "project confirm trial --yes");
+    scene.run("eve", "cp precious keel://trial/new");
+    assert_eq!(scene.run("una", "cat keel://trial/new"), "precious");
+    assert_eq!(scene.keel("una", "project set trial --keep-for 1y").output().unwrap().status.code(), Some(6));
+}
+
+/// NR1. The administrators are the way back for whoever has only a recovery key.
+#[test]
+fn w24_a_recovery_key_opens_an_unconfirmed_project_only_to_an_owner_whom_the_administrators_name() {
+    let mut scene = Scene::with_eve();
+    scene.run("una", "project create trial --recovery-key trial.recovery");
+    scene.run("una", "cp precious keel://trial/old");
+    succeeds(&mut scene.0.order(&["revoke", "una"]));
+    scene.lose(&SPARES, |scene| _ = scene.run("eve", "project create lost"));
+    forget(&scene.0.path("eve"));
+    fails(&mut scene.keel("ada", "project recover trial.recovery"), 6, WAITS);
+    succeeds(&mut scene.0.order(&["set-owner", "trial", "ada"]));
+    scene.run("ada", "project recover trial.recovery");
+    scene.run("ada", "project confirm trial --yes");
+    scene.run("ada", "cp keel://trial/old keel://trial/new");
+}

@@ -3,6 +3,7 @@
 //! A recovery of the first ring may lose a key that files in another ring need. So a file is saved only under a key
 //! that its own ring has, and readers and owners look there for what the first ring lacks.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keel_proof::propagation::Watermarks;
@@ -11,7 +12,7 @@ use keel_proof::{Key, KeyRange, ProjectId, PublicKey};
 use crate::handle::UPDATE_PATIENCE;
 use crate::handle::settings::Grant;
 use crate::private::keyring::Keyring;
-use crate::{AddedKeys, Error, Recency, User};
+use crate::{AddedKeys, Error, Holder, Recency, User};
 
 /// The ranges of the rings that are known to have this many of a project's keys.
 #[derive(Default)]
@@ -67,9 +68,9 @@ impl User {
     pub(in crate::handle) async fn holders_with_lost_entries(
         &self,
         project: ProjectId,
-    ) -> Result<Vec<PublicKey>, Error> {
+    ) -> Result<BTreeMap<PublicKey, Holder>, Error> {
         let (log, _) = self.keyring_to_change(project, &[]).await?;
-        Ok(log.keyring.holders().keys().copied().collect())
+        Ok(log.keyring.holders().clone())
     }
 
     /// Makes these changes under a new key, even if they remove nobody.

@@ -57,7 +57,7 @@ pub(super) struct Log {
     /// The era of the project's first ring.
     pub era: Era,
     /// ⚠ Rule W24. If not, a recovery may have lost a change of key that this user never saw, so the log gives no lease.
-    are_members_confirmed: bool,
+    pub are_members_confirmed: bool,
     range: KeyRange,
     as_of: Time,
 }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::catalog::Project;
-use keel_proof::{Blob, Era, Op, Outcome, ProjectId, PublicKey, Refusal, Right, Time};
+use keel_proof::{Blob, Era, Op, Outcome, ProjectId, PublicKey, Refusal, Right, Ruleset, Time};
 
 use super::keys::{LEASE, Log};
+use crate::handle::PlaceOfRight;
 use crate::handle::settings::{Grant, OVERTAKEN};
 use crate::private::keyring::Keyring;
 use crate::{Certified, Class, Error, Fingerprint, Holder, PrivacyError, Recency, Role, User};
@@ -105,11 +106,16 @@ impl User {
         added_keys: Option<AddedKeys>,
     ) -> Result<Certified<Outcome>, Error> {
         let (decided, is_new_key) = self.decide_holders(project, grants, added_keys).await?;
+        let header = &decided.certificate.header;
+        // Under an earlier ruleset, no entry would keep a note from undoing a later decision.
+        let is_noted = decided.value.is_applied() && header.ruleset >= Ruleset::FOURTH;
+        let kept = grants.iter().filter(|(_, right)| is_noted && *right >= Some(Right::Read));
+        let noted = self.note_rights(PlaceOfRight::Project(project), kept.copied().collect(), header).await;
         self.await_decision(project, &decided).await?;
         if decided.saved().is_ok() && is_new_key {
             outlast_leases(decided.certificate.header.time).await;
         }
-        Ok(decided)
+        noted.map(|()| decided)
     }
 
     /// Submits that change to the first ring, and waits for nothing else. It also returns whether the entry has a new key.
@@ -124,6 +130,11 @@ impl User {
             let (log, repeated) = self.keyring_to_change(project, grants).await?;
             if let Some(decided) = repeated {
                 return Ok((decided, false));
+            }
+            // An entry would take the place of any that is still lost, and its author may have handed the keyring over.
+            if !log.are_members_confirmed && has_role_for(&log.keyring, grants) {
+                self.require_accepted(project)?;
+                return Ok((self.decide(project, Op::Share { grants: grants.to_vec() }).await?, false));
             }
             let changes = asked.iter().map(|(user, right)| (*user, right.map(role_with)));
             let mut changes = log.keyring.with_consequences(changes.collect());
@@ -152,8 +163,8 @@ impl User {
         Err(Error::Refused(Refusal::Outdated))
     }
 
-    /// Puts back the changes of key that this user has seen in the projects that she owns, and that a recovery has dropped.
-    /// Until then, a member who never saw one saves under a key that a removed member has.
+    /// Puts back the keyrings' entries that this user has seen in the projects that she owns, and that a recovery has dropped.
+    /// Until then, an owner who never saw one may make another in its place.
     pub async fn restore_lost_keys(&self) -> Result<(), Error> {
         let mut all = Ok(());
         for project in self.trust().pinned_projects() {
@@ -164,16 +175,22 @@ impl User {
 
     async fn restore_lost_keys_of(&self, project: ProjectId) -> Result<(), Error> {
         let known = self.known_keyring(project);
-        if !known.is_owner(&self.key()) || self.require_accepted(project).is_err() {
+        if self.require_accepted(project).is_err() {
             return Ok(());
         }
+        // Her promotion may have been lost, or her demotion.
+        let was_owner = known.is_owner(&self.key());
         let empty = Keyring::empty(self.client.directory().cluster, project);
         let shown = match self.read_keyring_from(empty, Recency::Fresh).await {
-            Ok(shown) if !shown.keyring.has_each_key_of(&known) => shown,
-            Err(error) if error.class() == Class::Unavailable => return Err(error),
-            Err(error @ Error::Refused(Refusal::Unconfirmed)) => return Err(error),
-            _ => return Ok(()),
+            Ok(shown) => shown,
+            Err(error) if was_owner && error.class() == Class::Unavailable => return Err(error),
+            Err(error @ Error::Refused(Refusal::Unconfirmed)) if was_owner => return Err(error),
+            Err(_) => return Ok(()),
         };
+        if shown.keyring.extends(&known) || !(was_owner || shown.keyring.is_owner(&self.key())) {
+            return Ok(());
+        }
+        let has_lost_a_key = !shown.keyring.has_each_key_of(&known);
         let returned = Vec::from_iter(known.removals_missing_from(&shown.keyring, self.key()));
         let restored = if known.extends(&shown.keyring) {
             self.restore_keyring(project, &[]).await.map(drop)
@@ -194,7 +211,9 @@ impl User {
             }
             restored => {
                 restored?;
-                outlast_leases(keel_net::now()).await;
+                if has_lost_a_key {
+                    outlast_leases(keel_net::now()).await;
+                }
                 Ok(())
             }
         }
@@ -297,6 +316,12 @@ impl User {
         }
         Ok(outcome)
     }
+}
+
+/// Whether this is one user's grant, and the keyring gives her the role that goes with it.
+fn has_role_for(keyring: &Keyring, grants: &[Grant]) -> bool {
+    let [(user, Some(right))] = grants else { return false };
+    keyring.holders().get(user).is_some_and(|holder| holder.role == role_with(*right))
 }
 
 fn role_with(right: Right) -> Role {

@@ -46,7 +46,11 @@ impl User {
         Box::pin(heir.take_key(project, &recovery_key)).await?;
         let shared = heir.key_holders(project).await?;
         self.accept_project(name, &shared.fingerprint.ok_or(PrivacyError::NotAccepted)?).await?;
-        self.review_holders(project).await?;
+        match self.review_holders(project).await {
+            // She can now confirm the members, which changes the key.
+            Err(Error::Refused(Refusal::Unconfirmed)) => {}
+            reviewed => reviewed?,
+        }
         self.key_holders(project).await
     }
 

@@ -108,13 +108,15 @@ impl User {
     }
 
     /// As [`Self::review_holders`], for a caller who may only want to read. She neither fails nor waits for a ring that is away.
+    /// Any member does this, since a reader's keyring may be too old to show that she has become an owner.
     pub(in crate::handle) async fn try_to_review_holders(&self, project: ProjectId) {
-        let now = keel_net::now();
-        if !project.is_private() || !self.is_review_due(project, now, LEASE) {
+        if !project.is_private() || self.require_accepted(project).is_err() {
             return;
         }
+        let now = keel_net::now();
         let cached = self.cached(project);
-        if is_within(*cached.reviews.tried.lock(), now, LEASE) {
+        let last = [&cached.reviews.passed, &cached.reviews.tried];
+        if last.iter().any(|time| is_within(*time.lock(), now, LEASE)) {
             return;
         }
         *cached.reviews.tried.lock() = now;
@@ -169,6 +171,7 @@ impl User {
         if revoked.is_empty() {
             return Ok(());
         }
+        self.require_members_confirmed(project).await?;
         let removals = Vec::from_iter(revoked.iter().map(|user| (*user, None)));
         self.decide_holders(project, &removals, Some(AddedKeys::Keep)).await?.0.saved()?;
         self.note_new_key(project, revoked);
@@ -184,6 +187,7 @@ impl User {
         if recovery_keys(&self.known_keyring(project)).is_disjoint(owners) {
             return Ok(());
         }
+        self.require_members_confirmed(project).await?;
         for _ in 0..ATTEMPTS {
             let (log, _) = self.keyring_to_change(project, &[]).await?;
             let keys = &recovery_keys(&log.keyring) & owners;
@@ -201,6 +205,15 @@ impl User {
             }
         }
         Err(Error::Refused(Refusal::Outdated))
+    }
+
+    /// ⚠ Rule W24. An entry that nobody has asked for must not take the place of one that another owner has yet to put back.
+    async fn require_members_confirmed(&self, project: ProjectId) -> Result<(), Error> {
+        if self.past_losses().is_confirmed_at(&Key::new(project, ""), Recency::Fresh).await?.value {
+            Ok(())
+        } else {
+            Err(Error::Refused(Refusal::Unconfirmed))
+        }
     }
 
     fn note_new_key(&self, project: ProjectId, revoked: Vec<PublicKey>) {

@@ -1,7 +1,7 @@
 //! `keel project confirm`
 
 use anyhow::Result;
-use keel::MemberList;
+use keel::{MemberList, Role};
 use serde_json::json;
 
 use crate::commands::user::address::project_name;
@@ -13,7 +13,7 @@ use crate::commands::user::user_ctx::UserCtx;
 /// Open a project that you own to its members again, after a recovery that may have lost changes to them.
 ///
 /// It shows the members and asks. A private project gets a new key. If someone should not be on the list, answer no and run
-/// `keel unshare` first.
+/// `keel unshare` first, or have her group's manager remove her.
 #[derive(clap::Args)]
 pub struct Confirm {
     #[arg(value_parser = project_name)]
@@ -34,14 +34,22 @@ pub async fn run(user_ctx: &UserCtx, Confirm { name, consent }: &Confirm) -> Res
     }
     let what = format!(
         "this opens keel://{name} to these members. A recovery may have lost its last changes, so the list may have someone \
-         who was removed, and a lost snapshot's name can be used again. Ask its other owners, or have them run \
+         who was removed, and a lost snapshot's name can be used again. Have its other owners and its groups' managers run \
          `keel accept-loss` first"
     );
     consent.ask(user_ctx, &what, Script::IsRefused)?;
     project.confirm(&list).await?;
+    if project.is_private() && !project.members().await?.iter().any(|it| it.role == Some(Role::Recovery)) {
+        note!("keel://{name} has no recovery key; `keel project recovery-key {name} FILE` makes one");
+    }
     let new_key = if project.is_private() { ", under a new key" } else { "" };
     let members = list.members.iter().map(|(who, right)| {
-        json!({ "user": who.key.to_string(), "name": who.name(), "right": format!("{right:?}").to_lowercase() })
+        let mut member =
+            json!({ "user": who.key.to_string(), "name": who.name(), "right": format!("{right:?}").to_lowercase() });
+        if let Some(people) = list.groups.get(&who.key) {
+            member["members"] = people.iter().map(|it| json!({ "user": it.key.to_string(), "name": it.name() })).collect();
+        }
+        member
     });
     user_ctx.show([Line {
         text: format!("keel://{name} is open to its members again{new_key}"),
@@ -52,8 +60,15 @@ pub async fn run(user_ctx: &UserCtx, Confirm { name, consent }: &Confirm) -> Res
 fn show(list: &MemberList) {
     for (who, right) in &list.members {
         note!("{}  {:<5}  {who}", who.key, format!("{right:?}").to_lowercase());
+        for person in list.groups.get(&who.key).into_iter().flatten() {
+            note!("{}           {person}, in {who}", person.key);
+        }
     }
-    for who in &list.dropped {
-        note!("{}  none   {who}  (revoked, or a member in some of its rings only)", who.key);
+    for (who, role) in &list.dropped {
+        let why = match role {
+            Some(Role::Recovery) => "a recovery key that will no longer work",
+            _ => "revoked, or the recovery has lost a change of her right",
+        };
+        note!("{}  none   {who}  ({why})", who.key);
     }
 }
