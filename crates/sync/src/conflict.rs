@@ -65,6 +65,8 @@ pub enum Conflict {
     ExcludedInTheWay,
     #[error("not copied, because Keel holds both a file and a folder of that name; `keel mv` one of them")]
     BothKinds,
+    #[error("left alone, because {0} is not copied, and a database and its logs go together")]
+    PartOfDatabase(String),
 }
 
 /// Why a source may not be the folder that the user meant.

@@ -1,7 +1,8 @@
 //! A database's log is a part of the database. Its program replays whatever log it finds beside the file, so an old log
-//! undoes a newer database. A log that the source lacks therefore goes, even without `--delete`.
+//! undoes a newer database. A log that the source lacks therefore goes, even without `--delete`. And if a database or
+//! one of its logs is left alone, so are the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 
 use anyhow::Result;
@@ -29,6 +30,16 @@ const HEADER_BYTES: u64 = 16;
 /// The logs that only the destination has, by their database's name.
 #[derive(Default)]
 pub struct OldLogs(BTreeMap<String, Vec<(String, Entry)>>);
+
+/// The files that the source has logs of, to judge by the names.
+pub struct Databases(BTreeMap<String, Database>);
+
+struct Database {
+    file: Entry,
+    format: &'static Format,
+    /// Its own name, and those of the source's logs.
+    parts: Vec<String>,
+}
 
 /// The names that must be judged together with this one, if it is a database or a log.
 pub fn companions(name: &str) -> impl Iterator<Item = String> {
@@ -84,6 +95,46 @@ impl OldLogs {
     }
 }
 
+impl Databases {
+    pub fn of(source: &Listing, destination: &Listing) -> Self {
+        let mut databases = BTreeMap::new();
+        for log in source.entries.keys() {
+            let Some((name, format)) = named_as_log(log) else { continue };
+            let file = source.entries.get(name).or(destination.entries.get(name));
+            let Some(file) = file.filter(|file| file.attributes().kind == Kind::File) else { continue };
+            let new = || Database { file: file.clone(), format, parts: vec![name.to_owned()] };
+            databases.entry(name.to_owned()).or_insert_with(new).parts.push(log.clone());
+        }
+        Self(databases)
+    }
+
+    /// ⚠ Takes all of a database out of the plan, if that lacks any part of it.
+    pub async fn keep_whole(self, plan: &mut Plan, user: &User) {
+        let mut held = BTreeSet::new();
+        for (name, Database { file, format, parts }) in self.0 {
+            let planned = |part: &String| {
+                let at = plan.updates.binary_search_by(|update| update.name.cmp(part)).ok()?;
+                Some(&plan.updates[at])
+            };
+            let Some(lacking) = parts.iter().find(|part| planned(part).is_none()) else { continue };
+            let changes = parts.iter().filter_map(planned).filter(|it| it.is_change() || !it.logs.is_empty());
+            let changes = Vec::from_iter(changes.map(|update| update.name.clone()));
+            if changes.is_empty() {
+                continue;
+            }
+            match format.is_of(&file, user).await {
+                Ok(false) => continue,
+                Ok(true) => plan.errors.extend(changes.iter().map(|part| {
+                    anyhow::Error::new(Conflict::PartOfDatabase(printable(lacking))).context(printable(part))
+                })),
+                Err(error) => plan.errors.push(error.context(printable(&name))),
+            }
+            held.extend(changes);
+        }
+        plan.updates.retain(|update| !held.contains(&update.name));
+    }
+}
+
 async fn judge_logs(
     database: &Update,
     logs: Vec<(String, Entry)>,
@@ -113,13 +164,18 @@ fn explain(error: anyhow::Error, log: &str) -> anyhow::Error {
 
 /// The source's file that `stray` is named like a log of.
 fn possible_database<'a>(stray: &'a str, source: &Listing) -> Option<(&'a str, &'static Format)> {
-    let (database, format) = FORMATS.iter().find_map(|format| {
-        let database = format.endings.iter().find_map(|ending| stray.strip_suffix(ending))?;
-        Some((database, format))
-    })?;
+    let (database, format) = named_as_log(stray)?;
     let is_file = source.entries.get(database)?.attributes().kind == Kind::File;
     let is_absent = !source.has_name(stray) && !source.unstorable.iter().any(|entry| entry.name == stray);
     (is_file && is_absent).then_some((database, format))
+}
+
+/// The name and format of the database whose log would have this name.
+fn named_as_log(name: &str) -> Option<(&str, &'static Format)> {
+    FORMATS.iter().find_map(|format| {
+        let database = format.endings.iter().find_map(|ending| name.strip_suffix(ending))?;
+        Some((database, format))
+    })
 }
 
 impl Format {

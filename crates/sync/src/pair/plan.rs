@@ -9,7 +9,7 @@ use keel_proof::content::Content;
 
 use super::doubt::{doubt, is_dated_back};
 use super::judge::{Action, Judge};
-use super::logs::OldLogs;
+use super::logs::{Databases, OldLogs};
 use super::record::Record;
 use super::{Options, Pair, Side};
 use crate::listing::{folders_above, split};
@@ -233,6 +233,7 @@ impl Plan {
     }
 
     async fn compare(&mut self, judge: &Judge<'_>, mut source: Listing, mut destination: Listing) {
+        let databases = Databases::of(&source, &destination);
         let mut old = std::mem::take(&mut destination.entries);
         // Keel lists no folder that is excluded, or has only excluded files, but such a one is still in a file's way.
         for folder in destination.excluded.names.iter().flat_map(|name| folders_above(name).chain([&**name]))
@@ -261,6 +262,7 @@ impl Plan {
         source.entries.retain(|name, _| !blocked.hold(name));
         self.add_updates(judge, source.entries, old).await;
         logs.add_to(self, judge).await;
+        databases.keep_whole(self, judge.user).await;
         self.errors.extend(source.unstorable.into_iter().map(anyhow::Error::new));
         if self.errors.iter().any(forbids_deletes) {
             self.hold_deletes();

@@ -116,3 +116,38 @@ fn a_database_is_not_replaced_beside_a_log_that_holds_someones_work() {
     shell.script("keel sync --force keel://demo/lab back; ls back/.keel-kept-*/*wal*");
     assert_eq!(rows(&shell, "back"), "200\n");
 }
+
+#[test]
+fn no_log_is_put_beside_a_database_that_is_left_alone() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut theirs = Database::open(&shell, "lab");
+    theirs.add(10);
+    shell.script("keel sync lab keel://demo/lab; keel sync keel://demo/lab back");
+    let mut mine = Database::open(&shell, "back");
+    mine.add(200);
+    mine.close();
+    shell.fails("sync keel://demo/lab back", 4, "a database and its logs go together");
+    assert_eq!(rows(&shell, "back"), "210\n");
+    shell.run("sync --force keel://demo/lab back");
+    assert_eq!(rows(&shell, "back"), "10\n");
+}
+
+#[test]
+fn no_database_is_replaced_under_a_log_that_is_left_alone() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut theirs = Database::open(&shell, "lab");
+    theirs.add(10);
+    shell.script("keel sync lab keel://demo/lab; keel sync keel://demo/lab back; cp back/samples.db before");
+    let mut killed = Database::open(&shell, "back");
+    killed.add(3);
+    drop(killed);
+    theirs.close();
+    let mut theirs = Database::open(&shell, "lab");
+    theirs.add(200);
+    shell.run("sync lab keel://demo/lab");
+    shell.fails("sync keel://demo/lab back", 4, "a database and its logs go together");
+    shell.script("cmp before back/samples.db");
+    assert_eq!(rows(&shell, "back"), "13\n");
+}
