@@ -179,13 +179,52 @@ fn a_watch_that_starts_late_gives_the_names_in_their_order() {
     let shell = Shell::new(&cluster);
     shell.write("out", noise(1, 20));
     shell.script("keel cp out keel://demo/d/; keel cp - keel://demo/d/done < /dev/null");
+    assert!(has_output_when_done(&shell));
+}
+
+#[test]
+fn an_output_keeps_its_place_when_its_mode_is_set() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/out", noise(1, 20));
+    let sync = "keel sync a keel://demo/d";
+    shell.script(&format!("{sync}; touch a/done; {sync}; chmod a-w a/out; {sync}; chmod o-r a/out; {sync}"));
+    assert!(has_output_when_done(&shell));
+}
+
+#[test]
+fn a_sign_that_is_saved_again_takes_a_new_place() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("out", noise(1, 20));
+    shell.script("touch done; for name in done out done; do keel cp $name keel://demo/d/; done");
+    assert!(has_output_when_done(&shell));
+}
+
+/// The watch is stopped meanwhile, so the output in the new folder gets no notice.
+#[test]
+fn a_log_that_is_closed_last_moves_no_sign_ahead() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/first", "");
+    let up = watch(&shell, "up", "a keel://demo/d");
+    shell.write("bytes", noise(1, 20));
+    up.signal(Signal::STOP);
+    shell.script("{ echo started; sleep 0.1; mkdir a/run; cat bytes > a/run/out; touch a/done; } > a/log");
+    up.signal(Signal::CONT);
+    eventually("the sign is saved", || in_keel(&shell, "d/done").is_some());
+    assert_eq!(shell.run("ls keel://demo/d/run"), "d/run/out\n");
+}
+
+/// Starts a watch that downloads, and looks for `out` as soon as `done` is there.
+fn has_output_when_done(shell: &Shell) -> bool {
     std::thread::scope(|scope| {
         let (done, out) = (shell.path("b/done"), shell.path("b/out"));
         let reader = scope.spawn(move || {
             eventually("the sign has arrived", || done.exists());
             out.exists()
         });
-        let _down = watch(&shell, "down", "keel://demo/d b");
-        assert!(reader.join().unwrap());
-    });
+        let _down = watch(shell, "down", "keel://demo/d b");
+        reader.join().unwrap()
+    })
 }

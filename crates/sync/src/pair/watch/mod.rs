@@ -192,7 +192,7 @@ impl<'a> Watch<'a> {
         }
         match self.changes.source {
             View::Local(_) => order::by_closes(&mut plan.updates, &self.changes.schedule),
-            View::Keel(_) => order::by_commits(&mut plan.updates, self.pair.top.is_some()),
+            View::Keel(_) => order::by_commits(&mut plan.updates, &self.pair).await?,
         }
         Ok(plan)
     }

@@ -2,14 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use keel::Timestamp;
 use keel::raw::PLACE_LABEL;
+use keel_client::User;
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::{Height, Time};
+use keel_proof::{Height, Time, VersionNumber};
 
 use super::schedule::{Closing, Schedule};
 use crate::listing::folders_above;
-use crate::pair::plan::{Place, Update};
+use crate::pair::Pair;
+use crate::pair::judge::Action;
+use crate::pair::plan::{AT_ONCE, Place, Update};
 use crate::{Entry, LocalEntry, Stored};
 
 /// When a local file was finished. The clock of a file's times is coarse, so the later fields decide between neighbours.
@@ -73,11 +78,20 @@ pub fn by_closes(updates: &mut [Update], schedule: &Schedule) {
 }
 
 /// Gives each change that comes from Keel its place.
-pub fn by_commits(updates: &mut [Update], is_download: bool) {
-    let commits = Vec::from_iter(updates.iter().map(|update| update.source.stored().map(Commit::of)));
+pub async fn by_commits(updates: &mut [Update], pair: &Pair<'_>) -> Result<()> {
+    let commit = async |update: &Update| {
+        let Some(file) = update.source.stored() else { return Ok(None) };
+        if !matches!(update.action, Action::Copy(_)) {
+            return Ok(Some(Commit::of(file)));
+        }
+        let synced = pair.record.borrow().get(&update.name).and_then(|last| last.source.version);
+        let written = last_written(file, synced, pair.session.user).await;
+        anyhow::Ok(Some(Commit::of(&written.with_context(|| file.address.to_string())?)))
+    };
+    let commits = stream::iter(updates.iter()).map(commit).buffered(AT_ONCE).try_collect().await?;
     give_places(updates, commits);
-    if !is_download {
-        return;
+    if pair.top.is_none() {
+        return Ok(());
     }
     // The drafts in a folder need it at once.
     for at in 0..updates.len() {
@@ -87,6 +101,26 @@ pub fn by_commits(updates: &mut [Update], is_download: bool) {
             updates[at].place = Place::Free;
         }
     }
+    Ok(())
+}
+
+/// The version since which only the file's permissions and labels have been set. It is later than the `synced` one.
+async fn last_written(file: &Stored, synced: Option<VersionNumber>, user: &User) -> Result<Stored> {
+    let mut file = file.clone();
+    while file.number.count() > synced.map_or(0, VersionNumber::count) + 1 {
+        match file.earlier(user, VersionNumber(file.number.0 - 1)).await? {
+            Some(earlier) if only_describes(&file, &earlier) => file = earlier,
+            _ => break,
+        }
+    }
+    Ok(file)
+}
+
+/// A marker that is made again has the same bytes too, and must not keep its old place.
+fn only_describes(file: &Stored, earlier: &Stored) -> bool {
+    let (now, then) = (file.attributes(), earlier.attributes());
+    (file.content, now.modified) == (earlier.content, then.modified)
+        && (now.mode != then.mode || file.labels() != earlier.labels())
 }
 
 /// A folder goes before all that changes in it. `updates` are in the order of their names.
@@ -110,13 +144,13 @@ fn give_places<T: Ord + Copy>(updates: &mut [Update], moments: Vec<Option<T>>) {
     }
 }
 
-/// The kernel's notices are in their true order. A later `chmod` moves a file's time, so each gets no later a time than those
-/// that follow it.
+/// The notices of files' last edits are in their true order, and a file that was closed before another began was edited before
+/// it too. A later `chmod` moves a file's time, so each gets no later a time than those that follow it.
 fn noticed_finishes(updates: &[Update], schedule: &Schedule) -> BTreeMap<String, Finish> {
     let mut noticed = Vec::new();
     for update in updates.iter().filter(|update| update.is_change()) {
         let name = update.name.trim_end_matches('/');
-        if let (Entry::Local(file), Closing::Closed(number) | Closing::MovedIn(number)) =
+        if let (Entry::Local(file), Closing::Closed(Some(number)) | Closing::MovedIn(number)) =
             (&update.source, schedule.closing(name))
         {
             let finish =

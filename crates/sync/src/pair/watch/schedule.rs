@@ -39,8 +39,9 @@ pub enum Closing {
     Unknown,
     /// It has been written, and not closed, since it was last synced.
     Open,
-    /// It has been closed, and may have been written again. The number is that of its last write or close.
-    Closed(u64),
+    /// It has been closed, and may have been written again. The number is that of its last edit before that, if any had
+    /// a notice since it was last synced. ⚠ It is never that of the close, which does not move a file's times.
+    Closed(Option<u64>),
     MovedIn(u64),
 }
 
@@ -50,9 +51,9 @@ struct Change {
     since: Instant,
     event: Event,
     closing: Closing,
-    /// The numbers of its last notice, and of the last that was no [`Event::Touched`].
+    /// The numbers of its last notice, and of the last that moved its change time.
     last_notice: u64,
-    event_notice: u64,
+    last_edit: Option<u64>,
 }
 
 /// Names as [`Scope::add`](crate::scope::Scope::add) takes them, each with the time of its oldest change.
@@ -88,7 +89,7 @@ impl Schedule {
 
     pub fn note(&mut self, name: String, event: Event, at: Instant) {
         self.notices += 1;
-        let first = Change { since: at, event, closing: Closing::Unknown, last_notice: 0, event_notice: 0 };
+        let first = Change { since: at, event, closing: Closing::Unknown, last_notice: 0, last_edit: None };
         let change = self.waiting.entry(name).or_insert(first);
         change.since = at.min(change.since);
         change.note(event, self.notices);
@@ -102,7 +103,7 @@ impl Schedule {
     pub fn note_whole(&mut self, name: &str) {
         if let Some(change) = self.waiting.get_mut(name) {
             change.event = Event::Closed;
-            change.closing = Closing::Closed(change.event_notice);
+            change.closing = Closing::Closed(change.last_edit);
         }
     }
 
@@ -229,14 +230,15 @@ impl Schedule {
 
 impl Change {
     fn note(&mut self, event: Event, notice: u64) {
-        // A program may open a file to write, and close it unchanged.
-        let is_unchanged =
-            self.is_closed() && self.event == Event::Closed && self.last_notice == self.event_notice;
+        self.last_edit = match event {
+            Event::Written | Event::MovedIn | Event::Touched => Some(notice),
+            Event::MovedAway | Event::Removed => None,
+            Event::Closed | Event::Failed(_) => self.last_edit,
+        };
         self.closing = match event {
-            Event::Closed if is_unchanged => self.closing,
-            Event::Closed => Closing::Closed(notice),
+            Event::Closed => Closing::Closed(self.last_edit),
             Event::MovedIn => Closing::MovedIn(notice),
-            Event::Written if self.is_closed() => Closing::Closed(notice),
+            Event::Written if self.is_closed() => Closing::Closed(self.last_edit),
             Event::Written => Closing::Open,
             Event::MovedAway | Event::Removed => Closing::Unknown,
             Event::Touched | Event::Failed(_) => self.closing,
@@ -244,7 +246,6 @@ impl Change {
         self.last_notice = notice;
         if event != Event::Touched {
             self.event = event;
-            self.event_notice = notice;
         }
     }
 
