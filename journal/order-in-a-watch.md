@@ -20,6 +20,7 @@ The order of the requests was the small part. A round must also *have* every ear
 - **Later bytes.** A file `latest` that names the last result is read when its job starts, and may by then name one that is not in the round. So small files are read first, and the notices after them (`pins.rs`). To put such a file off instead would starve it.
 - **New folders.** They were watched only when a round listed them, so a file in one could have no notice though it came after the round began. They are now watched when their own notice is read.
 - **Files without a notice,** as in a first scan, go by their change time. Within one tick of that clock, large files go first and empty ones last, and then the inode decides. That is a guess, over a few milliseconds.
+- **Files with one** go by the notice of their last edit. It was that of their close at first, which dragged markers ahead ([ND2](bugs/ND2.md)). A later `chmod` still misplaces a file without one ([ND5](bugs/ND5.md)).
 - **Links** are never closed, and used to wait 5 s. One that has no writer now counts as closed when it was made.
 
 An error holds later changes back if time or room cures it. A conflict or an unusable name does not, or one odd name would stop an instrument's folder for good.
@@ -27,6 +28,7 @@ An error holds later changes back if time or room cures it. A conflict or an unu
 ## Going down
 
 Files are fetched into drafts, and renamed by their versions' time and block. A version does not say where in its block it was, so writers add the label `keel.place`. Modification times would not do: they tie within a tick, and a renamed draft has an old one.
+A version that only sets permissions or labels has the place of the one before it ([ND3](bugs/ND3.md)).
 
 A round of the feed over several pages or rings is no single moment: it can find `done` in one ring, just after it has missed `out` in another. So such a round's versions wait for the next, fresh round, and only those up to the latest time that was seen before it are taken.
 That costs a fresh read for each change in a split project, and nothing in others.

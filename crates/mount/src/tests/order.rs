@@ -323,6 +323,33 @@ fn an_old_marker_goes_before_new_output_comes() {
     });
 }
 
+/// The journal's log survives, and no file's bytes do.
+fn cut_the_power(site: &mut Site) {
+    site.kill();
+    for file in std::fs::read_dir(site.journal.path()).unwrap().map(|it| it.unwrap().path()) {
+        if !file.ends_with("log") {
+            std::fs::write(file, "").unwrap();
+        }
+    }
+}
+
+// Known issue PU1a.
+#[test]
+#[should_panic(expected = "the marker has passed")]
+fn a_marker_waits_if_a_power_cut_takes_the_bytes_of_its_result() {
+    with_seeds(1, async |store| {
+        let mut site = Site::new(&store).await;
+        store.lock().failure = Some(Error::Unavailable("cut off".into()));
+        site.append("result", "packed").await;
+        site.append("done", "").await;
+        cut_the_power(&mut site);
+        store.lock().failure = None;
+        site.restart().await;
+        pass(100_000).await;
+        assert!(!listing(&store).contains("done"), "the marker has passed its lost result");
+    });
+}
+
 #[test]
 fn a_source_stays_if_a_power_cut_takes_the_bytes_of_its_result() {
     with_seeds(3, async |store| {
@@ -331,12 +358,7 @@ fn a_source_stays_if_a_power_cut_takes_the_bytes_of_its_result() {
         store.lock().failure = Some(Error::Unavailable("cut off".into()));
         site.append("result", "packed").await;
         site.remove("source", false).await.unwrap();
-        site.kill();
-        for file in std::fs::read_dir(site.journal.path()).unwrap().map(|it| it.unwrap().path()) {
-            if !file.ends_with("log") {
-                std::fs::write(file, "").unwrap();
-            }
-        }
+        cut_the_power(&mut site);
         store.lock().failure = None;
         site.restart().await;
         site.settle().await;
