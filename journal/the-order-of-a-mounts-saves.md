@@ -49,7 +49,7 @@ In a split project a reader's other ring may be 900 ms behind. So once a mount o
 
 ## The kernel
 
-`close` returns before the mount hears of the last close. With four threads a later call could be served first, so there is now one. `flush` is synchronous, but comes at each `dup2` of a shell and each exit of a child, and would publish empty files.
+`close` returns before the mount hears of the last close. With four threads a later call could be served first, so there is now one. `flush` is synchronous, but comes at each `dup2` of a shell and each exit of a child, and would publish empty files. It only sets a number aside ([ND6](bugs/ND6.md)).
 
 ## Figures
 

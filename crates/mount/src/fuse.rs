@@ -451,6 +451,9 @@ impl Filesystem for Fuse {
 
     fn flush(&self, _: &Request, inode: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         self.0.volume.close_descriptor(inode.0, file.0, owner.0);
+        if file.0 & 1 == 1 {
+            self.0.volume.reserve_place(inode.0);
+        }
         reply.ok();
     }
 

@@ -35,6 +35,8 @@ pub struct Entry {
     pub change: Change,
     pub closes: Closes,
     pub inode: Option<Inode>,
+    /// The number that was set aside when a descriptor was first closed in its present state.
+    reserved: Option<u64>,
     /// When its oldest write that no save holds was made.
     pub since: Duration,
     due: Option<Duration>,
@@ -160,9 +162,32 @@ impl Pending {
     /// Gives a change's present state a place, unless it has one. `close` cannot fail, so on a full disk the order lasts only
     /// as long as this mount.
     pub fn note_close(&mut self, token: Token, now: Duration) {
+        self.note_close_at(token, self.number_for(token), now);
+    }
+
+    /// A descriptor has been closed, which may be its program's last though the kernel has another: a child that has been
+    /// forked has a copy until its `exec`. So this sets a number aside.
+    pub fn reserve(&mut self, token: Token) {
+        let number = self.order.last() + 1;
+        if let Some(entry) = self.entries.get_mut(&token).filter(|entry| entry.reserved.is_none()) {
+            entry.reserved = Some(number);
+            self.order.note_number(number);
+        }
+    }
+
+    /// The number that was set aside for this change, if other places are behind it, and none of those is being sent.
+    pub fn reserved_for(&self, token: Token) -> Option<u64> {
+        let number = self.get(token)?.reserved?;
+        let mut behind = self.order.within(number..).filter_map(|(_, other)| self.get(other)).peekable();
+        behind.peek()?;
+        let is_unsent = behind.all(|other| other.sending.as_ref().is_none_or(|it| it.last_place < number));
+        if is_unsent { Some(number) } else { None }
+    }
+
+    pub fn note_close_at(&mut self, token: Token, number: u64, now: Duration) {
         let Entry { change, closes, .. } = self.entry(token);
         if closes.unsaved().back().is_none_or(|close| close.revision < change.revision) {
-            let event = Event::Closed(self.number_for(token));
+            let event = Event::Closed(number);
             if self.record(vec![(token, event.clone())], now).is_err() {
                 self.apply(token, event, now);
             }
@@ -266,6 +291,7 @@ impl Pending {
             }
             event => {
                 let entry = self.entry(token);
+                entry.reserved = None;
                 entry.early_upload.take_if(|upload| !upload.outlasts(&event));
                 entry.closes.apply(&event, &entry.change);
                 entry.change.apply(event);
@@ -382,6 +408,7 @@ impl Entry {
         Self {
             change,
             closes: Closes::default(),
+            reserved: None,
             is_refused: false,
             failed_after: 0,
             retry_at: Duration::ZERO,

@@ -155,6 +155,7 @@ impl Site {
     async fn append(&self, path: &str, text: &str) -> Inode {
         let inode = self.open(path).await.unwrap();
         self.add(inode, text);
+        self.volume.reserve_place(inode);
         self.volume.close(inode, true);
         inode
     }

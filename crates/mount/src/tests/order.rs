@@ -323,8 +323,8 @@ fn an_old_marker_goes_before_new_output_comes() {
     });
 }
 
-/// The journal's log survives, and no file's bytes do.
-fn cut_the_power(site: &mut Site) {
+/// A power cut that all of the journal's log survives, and no file's bytes.
+fn lose_the_bytes(site: &mut Site) {
     site.kill();
     for file in std::fs::read_dir(site.journal.path()).unwrap().map(|it| it.unwrap().path()) {
         if !file.ends_with("log") {
@@ -342,7 +342,7 @@ fn a_marker_waits_if_a_power_cut_takes_the_bytes_of_its_result() {
         store.lock().failure = Some(Error::Unavailable("cut off".into()));
         site.append("result", "packed").await;
         site.append("done", "").await;
-        cut_the_power(&mut site);
+        lose_the_bytes(&mut site);
         store.lock().failure = None;
         site.restart().await;
         pass(100_000).await;
@@ -358,7 +358,7 @@ fn a_source_stays_if_a_power_cut_takes_the_bytes_of_its_result() {
         store.lock().failure = Some(Error::Unavailable("cut off".into()));
         site.append("result", "packed").await;
         site.remove("source", false).await.unwrap();
-        cut_the_power(&mut site);
+        lose_the_bytes(&mut site);
         store.lock().failure = None;
         site.restart().await;
         site.settle().await;
@@ -406,6 +406,50 @@ fn what_follows_a_file_in_conflict_waits_for_its_copy() {
         for state in store.lock().states().filter(|state| !state.values().any(|bytes| bytes == b"mine")) {
             assert!(state.contains_key("source") && !state.contains_key("done"));
         }
+    });
+}
+
+/// A program closes `out` and makes `done`, while a child keeps its copy of the descriptor for this long.
+async fn close_beside_a_child(store: &Shared<Store>, millis: u64) {
+    let site = Site::new(store).await;
+    let out = site.open("out").await.unwrap();
+    site.add(out, "rows");
+    site.volume.reserve_place(out);
+    site.append("done", "").await;
+    pass(millis).await;
+    site.volume.reserve_place(out);
+    site.volume.close(out, true);
+    site.settle().await;
+    assert_eq!(listing(store), "done= out=rows");
+    for state in store.lock().states().filter(|state| state.contains_key("done")) {
+        assert!(state.contains_key("out"), "the marker came first");
+    }
+}
+
+#[test]
+fn a_file_has_the_place_of_its_programs_close_though_a_child_has_a_copy() {
+    with_seeds(20, async |store| close_beside_a_child(&store, fastrand::u64(..90)).await);
+}
+
+// Known issue ND6a.
+#[test]
+#[should_panic(expected = "the marker came first")]
+fn a_file_has_that_place_however_slow_the_child_is() {
+    with_seeds(5, async |store| close_beside_a_child(&store, 1000).await);
+}
+
+#[test]
+fn a_file_that_is_written_after_a_descriptors_close_takes_a_later_place() {
+    with_seeds(20, async |store| {
+        let site = Site::new(&store).await;
+        let done = site.open("done").await.unwrap();
+        site.volume.reserve_place(done);
+        site.append("out", "rows").await;
+        site.add(done, "yes");
+        site.volume.close(done, true);
+        site.settle().await;
+        assert_eq!(listing(&store), "done=yes out=rows");
+        assert!(store.lock().states().all(|state| state.contains_key("out") || !state.contains_key("done")));
     });
 }
 

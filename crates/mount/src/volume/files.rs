@@ -52,8 +52,16 @@ impl Volume {
         }
     }
 
+    /// A descriptor that can write has been closed. Others may remain.
+    pub fn reserve_place(&self, inode: Inode) {
+        let State { tree, pending, .. } = &mut *self.state.lock();
+        if let Some(token) = tree.node(inode).ok().and_then(|node| node.token) {
+            pending.reserve(token);
+        }
+    }
+
     pub fn close(&self, inode: Inode, writes: bool) {
-        let State { tree, pending, bases, .. } = &mut *self.state.lock();
+        let State { tree, pending, bases, frozen, .. } = &mut *self.state.lock();
         let Ok(node) = tree.node_mut(inode) else { return };
         (node.opens, node.writers) = (node.opens - 1, node.writers - u32::from(writes));
         if node.opens == 0 {
@@ -65,7 +73,9 @@ impl Volume {
         if let Some(token) = node.token.filter(|_| writes && node.writers == 0) {
             let token = pending.take_over_removal(token, self.remote.now()).unwrap_or(token);
             node.token = Some(token);
-            pending.note_close(token, self.remote.now());
+            // ⚠ A rename that is under way must not come to wait for a file that it has frozen.
+            let reserved = pending.reserved_for(token).filter(|_| frozen.is_empty());
+            pending.note_close_at(token, reserved.unwrap_or(pending.number_for(token)), self.remote.now());
             self.work.notify_one();
         }
         tree.drop_if_unused(inode);
