@@ -216,6 +216,22 @@ fn a_log_that_is_closed_last_moves_no_sign_ahead() {
     assert_eq!(shell.run("ls keel://demo/d/run"), "d/run/out\n");
 }
 
+#[test]
+fn a_file_that_was_linked_in_while_open_comes_before_the_next() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/first", "");
+    let _up = watch(&shell, "up", "--every 1h a keel://demo/d");
+    shell.write("draft", "rows\n");
+    let draft = File::options().append(true).open(shell.path("draft")).unwrap();
+    shell.script("ln draft a/out; touch a/linked");
+    eventually("the link has been noticed", || in_keel(&shell, "d/linked").is_some());
+    drop(draft);
+    shell.write("a/done", "");
+    eventually("the sign is saved", || in_keel(&shell, "d/done").is_some());
+    assert_eq!(shell.run("cat keel://demo/d/out"), "rows\n");
+}
+
 /// Starts a watch that downloads, and looks for `out` as soon as `done` is there.
 fn has_output_when_done(shell: &Shell) -> bool {
     std::thread::scope(|scope| {

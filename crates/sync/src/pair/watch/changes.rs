@@ -82,11 +82,13 @@ impl Changes {
         for _ in 0..TRIES {
             self.read_queue()?;
             let (View::Local(Some(notices)), Some(top)) = (&mut self.source, &self.top) else { break };
-            for name in std::mem::take(&mut notices.unwritten) {
-                if self.schedule.is_written(&name) && is_new_link(top, &name) {
-                    self.schedule.note_whole(&name);
+            // A link to a file that is still open is asked again, since its close gets no notice under this name.
+            notices.unwritten.retain(|name| {
+                if self.schedule.is_written(name) && is_new_link(top, name) {
+                    self.schedule.note_whole(name);
                 }
-            }
+                self.schedule.is_written(name)
+            });
             if notices.new_folders.is_empty() {
                 break;
             }

@@ -32,7 +32,7 @@ pub struct Notices {
     pub is_at_limit: bool,
     /// The folders that have been made or moved in since the caller last emptied this.
     pub new_folders: BTreeSet<String>,
-    /// Likewise, the files that have been made and not written.
+    /// The files that have been made and not written, until the caller takes them out.
     pub unwritten: BTreeSet<String>,
 }
 
