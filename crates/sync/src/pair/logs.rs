@@ -31,13 +31,13 @@ const HEADER_BYTES: u64 = 16;
 #[derive(Default)]
 pub struct OldLogs(BTreeMap<String, Vec<(String, Entry)>>);
 
-/// The files that the source has logs of, to judge by the names.
+/// The files that seem by the names to have logs, at the source or among the destination's excluded files.
 pub struct Databases(BTreeMap<String, Database>);
 
 struct Database {
     file: Entry,
     format: &'static Format,
-    /// Its own name, and those of the source's logs.
+    /// Its own name, and those of its logs.
     parts: Vec<String>,
 }
 
@@ -98,7 +98,7 @@ impl OldLogs {
 impl Databases {
     pub fn of(source: &Listing, destination: &Listing) -> Self {
         let mut databases = BTreeMap::new();
-        for log in source.entries.keys() {
+        for log in source.entries.keys().chain(&destination.excluded.names) {
             let Some((name, format)) = named_as_log(log) else { continue };
             let file = source.entries.get(name).or(destination.entries.get(name));
             let Some(file) = file.filter(|file| file.attributes().kind == Kind::File) else { continue };

@@ -90,7 +90,7 @@ fn a_log_that_an_earlier_sync_left_goes_though_its_database_is_the_same() {
     shell.run("sync lab keel://demo/lab");
     database.add(200);
     database.close();
-    shell.run("sync --exclude *-wal lab keel://demo/lab");
+    shell.run("cp -r lab keel://demo/lab");
     shell.fails("verify -r keel://demo/lab --local lab", 7, "a download would differ");
     shell.script("keel sync lab keel://demo/lab; keel verify -r keel://demo/lab --local lab");
     assert_eq!(in_keel(&shell, "lab/samples.db-wal"), None);
@@ -150,4 +150,19 @@ fn no_database_is_replaced_under_a_log_that_is_left_alone() {
     shell.fails("sync keel://demo/lab back", 4, "a database and its logs go together");
     shell.script("cmp before back/samples.db");
     assert_eq!(rows(&shell, "back"), "13\n");
+}
+
+#[test]
+fn no_database_is_replaced_beside_an_excluded_log() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut database = Database::open(&shell, "lab");
+    database.add(10);
+    shell.run("sync lab keel://demo/lab");
+    database.add(200);
+    database.close();
+    shell.fails("sync --exclude *-wal lab keel://demo/lab", 4, "samples.db-wal is not copied");
+    shell.run("rm keel://demo/lab/samples.db-wal");
+    shell.script("keel sync --exclude '*-wal' lab keel://demo/lab; keel sync keel://demo/lab back");
+    assert_eq!(rows(&shell, "back"), "210\n");
 }
