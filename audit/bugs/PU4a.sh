@@ -3,7 +3,7 @@
 # shellcheck disable=SC1091,SC2154
 source "$KEEL_REPO/audit/bugs/demo.sh" || exit 2
 # A database is copied while it is open, and again once it has grown and been closed. With --control, `sync` makes the copies.
-if $trigger; then copy="keel cp -r lab keel://demo/"; else copy="keel sync lab keel://demo/lab"; fi
+if $trigger; then copy="keel cp -r lab keel://demo/lab"; else copy="keel sync lab keel://demo/lab"; fi
 mkdir lab
 must python3 - "$copy" <<'P'
 import sqlite3, subprocess, sys

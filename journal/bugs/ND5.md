@@ -10,7 +10,7 @@
 
 ## Cause
 
-A file without a notice goes by its change time, which `chmod` moves.
+A file without a notice goes by its change time, which `chmod` moves. Within one tick it goes by its size, which ND7 shows to be wrong for a large manifest.
 
 ## Fix
 
