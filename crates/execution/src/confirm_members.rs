@@ -40,6 +40,19 @@ impl Execution {
         Ok(())
     }
 
+    /// Nobody could correct a project's members while it was closed. So the administrators' confirmation does not cover
+    /// one that is restored after the ring has reopened.
+    pub(crate) fn doubt_restored_members(&mut self, project: ProjectId) -> Step {
+        let Some(loss) = self.state.loss()? else { return Ok(()) };
+        if project.is_private() || self.rules.committee.is_provisional {
+            return Ok(());
+        }
+        if loss.are_plain_confirmed || !self.state.is_confirmed(project)? {
+            self.state.set_confirmed(project, Confirmed::Awaited)?;
+        }
+        Ok(())
+    }
+
     /// The first ring's side of an owner's confirmation.
     pub(crate) fn confirm_members(&mut self, request: &Request, eras: &[(String, Era)]) -> Step {
         self.authorize_decision(request)?;

@@ -110,6 +110,7 @@ impl Execution {
         if let Some(closure @ Closure { owners: Some(owners), .. }) = closed {
             self.state.set_closure(project, Closure { owners: None, ..closure })?;
             self.state.set_note(Note::Owners(project), &owners)?;
+            self.doubt_restored_members(project)?;
         }
         self.ledgers.insert(project, Ledger { frozen: false, ..ledger });
         Ok(self.state.set_kept(project, false)?)

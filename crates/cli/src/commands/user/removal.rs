@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use keel::{Choice, ClosedProject, Restored};
+use keel_client::Recency;
 use keel_proof::Ledger;
 use keel_proof::catalog::Project;
 use keel_proof::removal::History;
@@ -95,6 +96,12 @@ pub async fn restore(user_ctx: &UserCtx, Restore { name, new_name }: &Restore) -
         text += &format!(
             "\nIts members must run `keel project accept {name} FINGERPRINT`, with the fingerprint that \
              `keel project show {name}` gives you."
+        );
+    }
+    if user_ctx.user.is_confirmed(project.id, Recency::Fresh).await.is_ok_and(|is_confirmed| !is_confirmed) {
+        text += &format!(
+            "\nA recovery may have lost changes to its members. To let them in, run `keel accept-loss`, and then \
+             `keel project confirm {name}`."
         );
     }
     let json = json!({ "name": name, "outcome": "restored", "old_versions": ledger.old_versions, "old_bytes": ledger.old_bytes });

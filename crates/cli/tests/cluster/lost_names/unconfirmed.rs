@@ -238,3 +238,24 @@ fn w24_a_recovery_key_opens_an_unconfirmed_project_only_to_an_owner_whom_the_adm
     scene.run("ada", "project confirm trial --yes");
     scene.run("ada", "cp keel://trial/old keel://trial/new");
 }
+
+/// NR9.
+#[test]
+fn w24_the_administrators_do_not_confirm_a_project_that_is_restored_later() {
+    let mut scene = Scene::new();
+    scene.create("atoll");
+    scene.create("reef");
+    scene.run("una", "cp precious keel://reef/a");
+    scene.run("una", "rm keel://reef/a");
+    scene.call(async |una| una.remove_project("reef", History::Keep).await.unwrap());
+    scene.lose(&SPARES, |scene| {
+        scene.run("una", "project restore reef");
+        scene.run("una", "unshare reef ada");
+    });
+    assert!(scene.run("una", "project restore reef").contains("keel project confirm reef"));
+    scene.run("una", "cp precious keel://reef/new");
+    fails(&mut scene.keel("ada", "cat keel://reef/new"), 6, WAITS);
+    scene.run("una", "accept-loss");
+    scene.run("una", "project confirm reef --yes");
+    fails(&mut scene.keel("ada", "cat keel://reef/new"), 6, "may not read");
+}
