@@ -65,3 +65,20 @@ A model tried the rule for 30 minutes, and found nine faults. The ranks moved to
 NC1 had four possible cures. Looking for a `__del__` on the stack is a guess again, and misses generators and C++ destructors. Ranking by the last write fails, since the destructor writes a footer.
 Discarding every overtaken close in silence breaks P113, and a program that opens, touches and then writes. So it raises, and only for a bare `close`: the end of a `with` says that all went well.
 The price is that two threads which race to write one name, with no `with`, can now get a `Conflict`.
+
+## The mending harmed sound programs
+
+A second model tried that mending with 99 programs, and found ten regressions against 569b872d. Most came from choosing the quiet way out. Each case that cannot be told apart now fails loudly.
+
+| find | cause | now |
+|---|---|---|
+| NP1 | A removal counted as a later save, so `mv` of the old file discarded the new. | Only a save supersedes, and never a file whose `with` ended well. |
+| NP2, NP8 | An open binary file left its transaction in silence, and before that had succeeded. | The transaction raises. A file that is in use elsewhere is released only after the last commit. |
+| NP3, NP6 | The trial told a transaction's own files by their thread, which tasks share, and dropped the exit code for another's. | The context variable and the exit code are back, with their test's earlier demands. |
+| NP5 | A cache looked for its own writes only in its own transaction. | It asks the same layer as `open`. |
+| NP9 | Our compressed file lacked `name` and `fileno`. | It passes them on. |
+| NP10 | The check for a retry came before the upload: 14 of 20 rounds. | A bare `close` waits for the process's other updates of that name, and checks in its turn. |
+| NP4 | A destructor's `close` replaces another process's retry. | Not fixed: the tool asks for the save. A condition on every bare `close` would fail each program that overwrites a colleague's file through pyarrow. |
+| NP7 | A pool that names addresses is outside the transaction. | Not fixed: it is the price of ending FP13, and is as with local files. |
+
+Nobody has tried to break this second mending.

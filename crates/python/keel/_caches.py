@@ -201,7 +201,7 @@ def _begin(cache: Any, path: str, mode: str, autocommit: bool, **options: Any) -
         with open(pending.fn, "rb") as written:
             draft._begin_with(written)
         draft.autocommit = autocommit
-        cache.transaction.files.remove(pending)
+        _chain.transactions_holder(cache, path).transaction.files.remove(pending)
         earlier.discard()
     else:
         fs, address = _chain.layers(cache, path)[-1]
@@ -212,7 +212,9 @@ def _begin(cache: Any, path: str, mode: str, autocommit: bool, **options: Any) -
 
 
 def _pending(cache: Any, path: str) -> _Pending | None:
-    files, path = list(cache.transaction.files) if cache._intrans else [], cache._strip_protocol(path)
+    holder = _chain.transactions_holder(cache, path)
+    files = [file for file in list(holder.transaction.files) if isinstance(file, _Pending)] if holder._intrans else []
+    path = cache._strip_protocol(path)
     return next((file for file in reversed(files) if file.path == path and os.path.exists(file.fn)), None)
 
 

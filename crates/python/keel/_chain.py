@@ -24,6 +24,11 @@ def layers(fs: Any, path: str) -> list[tuple[Any, str]]:
     return [(fs, path)]
 
 
+def transactions_holder(fs: Any, path: str) -> Any:
+    """The first of the layers that is in a transaction, or else this one."""
+    return next((layer for layer, _ in layers(fs, path) if layer._intrans), fs)
+
+
 def place_of_copy(cache: Any, path: str) -> str:
     return str(os.path.join(cache.storage[-1], cache._mapper(cache._strip_protocol(path))))
 

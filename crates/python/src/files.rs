@@ -134,6 +134,7 @@ impl Writer {
         }
         let turn = Arc::clone(&self.turn);
         Ok(Call::new(async move {
+            let _shared = turn.beside_others().await;
             let saved = writer.commit().await?;
             turn.note_save(&saved);
             Ok(saved.version.0)
@@ -154,6 +155,7 @@ impl Writer {
         let mut writer = self.take_with(labels)?;
         let turn = Arc::clone(&self.turn);
         Ok(Call::new(async move {
+            let _alone = turn.alone().await;
             if let Some(read) = read {
                 let Some(basis) = turn.basis(read) else { return Ok(None) };
                 writer.set_condition(Condition::Version(VersionNumber(basis)));
@@ -166,6 +168,21 @@ impl Writer {
                 Err(error) if error.kind() == ErrorKind::Conflict => Ok(None),
                 Err(error) => Err(error),
             }
+        }))
+    }
+
+    /// The result is `None` if a call that began later has saved the file, or is doing so.
+    fn commit_unless_superseded(&self, labels: BTreeMap<String, Vec<u8>>) -> PyResult<Call> {
+        let writer = self.take_with(labels)?;
+        let turn = Arc::clone(&self.turn);
+        Ok(Call::new(async move {
+            let _alone = turn.alone().await;
+            if turn.is_superseded() {
+                return Ok(None);
+            }
+            let saved = writer.commit().await?;
+            turn.note_save(&saved);
+            Ok(Some(saved.version.0))
         }))
     }
 

@@ -10,6 +10,7 @@ use std::time::UNIX_EPOCH;
 
 use keel::Saved;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 /// A project's identity, and a path.
 type Name = ([u8; 32], String);
@@ -19,13 +20,15 @@ static RANKS: AtomicU64 = AtomicU64::new(1);
 static LATEST_SAVE: AtomicU64 = AtomicU64::new(0);
 static WRITTEN: Mutex<BTreeMap<Name, Weak<Mutex<Saves>>>> = Mutex::new(BTreeMap::new());
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Saves {
     /// The highest rank with which one of them began.
     began: u64,
     /// The rank at which the last one ended that was no dropped file.
     ended: u64,
     version: u64,
+    /// Updates share it. One that depends on the others' outcomes has it alone.
+    commits: Arc<RwLock<()>>,
 }
 
 /// One call's place among this process's changes to a file.
@@ -58,6 +61,22 @@ impl Turn {
         self.rank.store(next_rank(), Ordering::Relaxed);
     }
 
+    pub async fn beside_others(&self) -> OwnedRwLockReadGuard<()> {
+        let commits = Arc::clone(&self.saves.lock().commits);
+        commits.read_owned().await
+    }
+
+    /// Waits for this process's updates of the file, and holds later ones back.
+    pub async fn alone(&self) -> OwnedRwLockWriteGuard<()> {
+        let commits = Arc::clone(&self.saves.lock().commits);
+        commits.write_owned().await
+    }
+
+    /// A removal is no retry, so it supersedes no writer.
+    pub fn note_removal(&self) {
+        self.saves.lock().ended = next_rank();
+    }
+
     pub fn note_save(&self, saved: &Saved) {
         self.note_dropped_save(saved);
         self.saves.lock().ended = next_rank();
@@ -79,7 +98,7 @@ impl Turn {
     /// The version that a dropped file may replace, given the number and the time of the one that its read found. Nobody
     /// waited for that read, so it may have seen a save that came after the `open`.
     pub fn basis(&self, (number, time): (u64, u64)) -> Option<u64> {
-        let saves = *self.saves.lock();
+        let saves = self.saves.lock();
         let has_own_save = saves.ended > self.rank.load(Ordering::Relaxed);
         let has_later_save = time > self.time && number > saves.version;
         if has_own_save || has_later_save { None } else { Some(number.max(saves.version)) }

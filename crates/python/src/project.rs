@@ -129,7 +129,7 @@ impl Project {
         let (source, condition) = (source.shared(), condition(guard)?);
         Ok(self.call(async move |project| {
             let project = if in_the_clear { project.in_the_clear() } else { project };
-            noting(&project, &[&to], project.copy(&source, &to, condition)).await
+            saving(&project, &to, project.copy(&source, &to, condition)).await
         }))
     }
 
@@ -143,13 +143,19 @@ impl Project {
 
     fn remove(&self, path: String, guard: Guard) -> PyResult<Call> {
         let condition = condition(guard)?;
-        Ok(self.call(async move |project| noting(&project, &[&path], project.remove(&path, condition)).await))
+        Ok(self.call(async move |project| {
+            let saved = project.remove(&path, condition).await?;
+            Turn::begin(&project, &path).note_removal();
+            Ok(saved.version.0)
+        }))
     }
 
     fn rename(&self, path: String, to: String, guard: Guard) -> PyResult<Call> {
         let condition = condition(guard)?;
         Ok(self.call(async move |project| {
-            noting(&project, &[&path, &to], project.rename(&path, &to, condition)).await
+            let version = saving(&project, &to, project.rename(&path, &to, condition)).await?;
+            Turn::begin(&project, &path).note_removal();
+            Ok(version)
         }))
     }
 
@@ -165,16 +171,16 @@ impl Project {
     }
 }
 
-/// Runs an update of these paths, and gives the number of the version that it made.
-async fn noting(
+/// Runs an update that saves this path, and gives the number of the version that it made.
+async fn saving(
     project: &keel::Project,
-    paths: &[&str],
+    path: &str,
     update: impl Future<Output = keel::Result<keel::Saved>>,
 ) -> keel::Result<u64> {
-    let turns = Vec::from_iter(paths.iter().map(|path| Turn::begin(project, path)));
+    let turn = Turn::begin(project, path);
+    let _shared = turn.beside_others().await;
     let saved = update.await?;
-    // A rename's number is not its source's, but no dropped file goes on from such an update.
-    turns.iter().for_each(|turn| turn.note_save(&saved));
+    turn.note_save(&saved);
     Ok(saved.version.0)
 }
 
