@@ -1,6 +1,6 @@
 # Following links
 
-**Decided:** a link is read as the file that it leads to. Any other read of a link, or through one, fails. One type in the library does that for Python, S3, the command and the site.
+**Decided:** a link is read as the file that it leads to. Any other read of a link, or through one, fails. One type in the library does that for Python, S3, the command and the site. S3 follows a link only where nothing can be deleted.
 **Status:** holds. **Code:** `keel/src/links.rs`.
 
 ## The problem
@@ -46,7 +46,22 @@ At first S3 showed a link with its file's ETag and `mtime`. `rclone move` then f
 | no `mtime` or MD5, an ETag of its own, and a date at least a second after its file's | Chosen. The second is for a file that has no `mtime` either. A download gets the link's date, and `rclone sync` within Keel copies a link's file again each time. |
 | refusing to delete a file that has a link | Nothing says which links a file has, and `rm --recursive` would fail. |
 
-The size must be the file's, so a tool that is told to go by sizes is still fooled ([NC11a](bugs/NC11a.md)).
+The size must be the file's, so a tool that is told to go by sizes was still fooled ([NC11a](bugs/NC11a.md)).
+
+## Only where nothing can be deleted
+
+So S3 follows links only in a snapshot, at a past time and at a public gateway. Elsewhere a link is listed, and its read fails with an error that names its file.
+
+| option | verdict |
+|---|---|
+| the ring knows each file's links, and refuses such a delete | It needs a new index, and `rm --recursive` would have to meet the links first. |
+| follow for a user who may only read, too | Not built. One bucket would have two listings, by who asks. |
+| list the link just as it is | `--update` goes by its later date alone, and `--size-only` is fooled when its text is as long as its file. |
+| date every link 1970 | `rclone delete --min-age` would delete new links. Only one that leads to no file is dated so, since it may reach one through a link to a folder. |
+| its own size, or one more if that is its file's; no `mtime`; a second older than its file's date and `mtime` | Chosen. A listing still looks up each link's file. |
+
+A followed link keeps its own ETag and date, since a tool can move from one gateway to another. With `--size-only` such a move, onto a public gateway's link, can still delete the file.
+So can one onto a link that reaches its file through a link to a folder, if its text is just as long as the file. Both are from reasoning, and were not tried.
 
 ## What it costs
 

@@ -1,6 +1,6 @@
 # NC11: `rclone move` onto links deleted the only copy
 
-**State:** fixed, but for [NC11a](NC11a.md). A model found it, trying to break [PU5](PU5.md)'s fix.
+**State:** fixed, with [NC11a](NC11a.md). A model found it, trying to break [PU5](PU5.md)'s fix.
 
 ## Cause
 

@@ -8,6 +8,6 @@ pub struct Serving {
     pub at: Option<Time>,
     /// The gateway's own host names, beside those in its certificate.
     pub hosts: Vec<String>,
-    /// Whether a link is an object that holds its target's path, as s3fs-fuse wants it. Otherwise it is followed.
+    /// Whether a link is an object that holds its target's path, as s3fs-fuse wants it.
     pub keeps_links: bool,
 }

@@ -2,6 +2,7 @@
 
 import datetime
 import email.header
+import os
 import secrets
 import subprocess
 import time
@@ -158,9 +159,28 @@ def test_tools_read_a_link_as_its_file(user, project, tmp_path):
     (folder := tmp_path / "up/set").mkdir(parents=True)
     (folder / "b").symlink_to("../store/with a long name")
     save(user, project, folder.parent, ["set/a", "store/with a long name"])
-    user.run("aws", "s3", "sync", f"s3://{project.name}/top/set", tmp_path / "aws")
-    user.run("rclone", "copy", f"keel:{project.name}/top/set", tmp_path / "rclone")
+    commands = [
+        ["aws", "s3", "sync", f"s3://{project.name}/top/set", tmp_path / "aws"],
+        ["rclone", "copy", "--retries=1", f"keel:{project.name}/top/set", tmp_path / "rclone"],
+    ]
+    for command in commands:
+        with pytest.raises(AssertionError, match="UnreadableLink"):
+            user.run(*command)
+    with gateway(user, "--at", "0s") as (read_only,):
+        read_only.run(*commands[0])
+        read_only.run(*commands[1], "--s3-endpoint", read_only.url)
     assert read_tree(tmp_path / "aws") == read_tree(tmp_path / "rclone") == read_tree(folder)
+
+
+def save_a_link(user, project, folder):
+    """The link's text is as long as its file, whose time is long past. Returns rclone's name for the folder."""
+    for name in ["store", "view"]:
+        (folder / name).mkdir()
+    (folder / "store/x").write_text("ten bytes.")
+    os.utime(folder / "store/x", (10**9, 10**9))
+    (folder / "view/x").symlink_to("../store/x")
+    save(user, project, folder, [])
+    return f"keel:{project.name}/top"
 
 
 @pytest.mark.parametrize(
@@ -168,18 +188,28 @@ def test_tools_read_a_link_as_its_file(user, project, tmp_path):
     [
         "move {0}/store {0}/view",
         "move --use-server-modtime {0}/store {0}/view",
+        "move --size-only {0}/store {0}/view",
+        "move --checksum {0}/store {0}/view",
+        "move --update {0}/store {0}/view",
+        "move --update --use-server-modtime {0}/store {0}/view",
         "moveto {0}/store/x {0}/view/x",
-        "moveto {0}/view/x {0}/store/x",
+        "moveto --size-only {0}/store/x {0}/view/x",
+        "moveto --update {0}/store/x {0}/view/x",
         "dedupe --by-hash --dedupe-mode newest {0}",
     ],
 )
 def test_no_tool_takes_a_link_for_a_copy_of_its_file(user, project, tmp_path, command):
-    (tmp_path / "view").mkdir()
-    (tmp_path / "view/x").symlink_to("../store/x")
-    save(user, project, tmp_path, ["store/x"])
-    user.run("rclone", *command.format(f"keel:{project.name}/top").split())
+    top = save_a_link(user, project, tmp_path)
+    user.run("rclone", *command.format(top).split())
     left = [it["Key"] for it in project.list_objects_v2()["Contents"] if it["Key"].endswith("/x")]
-    assert {project.get(key) for key in left} == {b"store/x"}
+    assert {user.run("keel", "cat", f"keel://{project.name}/{key}") for key in left} == {b"ten bytes."}
+
+
+def test_a_link_is_not_moved_onto_its_file(user, project, tmp_path):
+    top = save_a_link(user, project, tmp_path)
+    with pytest.raises(AssertionError, match="UnreadableLink"):
+        user.run("rclone", "moveto", "--retries=1", f"{top}/view/x", f"{top}/store/x")
+    assert project.get("top/store/x") == b"ten bytes."
 
 
 def test_s3_can_read_keels_history_and_cannot_erase_it(user, project):

@@ -34,7 +34,7 @@ pub struct Args {
     /// The gateway's host name, if that has a dot and is not in its certificate. May be repeated.
     #[arg(long = "host", value_name = "NAME", value_parser = host_name)]
     hosts: Vec<String>,
-    /// Serve each link as an object that holds its target's path, as s3fs-fuse wants, and do not follow it.
+    /// Serve each link as an object that holds its target's path, as s3fs-fuse wants.
     #[arg(long)]
     keep_links: bool,
     /// Serve only this project, folder or snapshot, to anyone, read-only. May be repeated.

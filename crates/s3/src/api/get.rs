@@ -6,7 +6,7 @@ use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG, EXPIRES, IF_RANGE, LAST_MODIFIED};
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use keel::raw::Links;
-use keel_client::{Pick, WHOLE};
+use keel_client::{Error, Pick, WHOLE, printable};
 use keel_http::FREE_BYTES;
 use keel_proof::content::{CHUNK_BYTES, Content};
 use keel_proof::{Key, Time, Version, Versioning};
@@ -18,7 +18,7 @@ use super::multipart::part_number;
 use super::render;
 use super::render::Reply;
 use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId};
-use crate::bucket::{LOST_ETAG, Labels, date_of_link, is_link};
+use crate::bucket::{LOST_ETAG, Labels, date_of_link, is_link, unlike_its_file};
 use crate::failure::{Failure, Result, fail};
 
 /// A version of an object that is not a delete marker.
@@ -110,7 +110,7 @@ pub async fn get_object_tagging(
     Ok(S3Response::new(GetObjectTaggingOutput { tag_set: Vec::new(), version_id: render::id(found.id) }))
 }
 
-/// As [`find`], for a request that reads no bytes. A link that leads to no file is described as it is listed.
+/// As [`find`], for a request that reads no bytes. A link that cannot be read is described as it is listed.
 pub async fn describe(bucket: Bucket<'_>, path: &str, id: Option<&str>) -> Result<Found> {
     let mut found = find_saved(bucket, path, id, None).await?;
     match found.follow(bucket, id).await {
@@ -180,6 +180,15 @@ async fn find_saved(
     Ok(Found { key, object, content, id, latest, target: None, bytes })
 }
 
+fn not_followed(link: &str, file: &str) -> Error {
+    Error::Link(format!(
+        "\"{}\" is a link to \"{}\", and is followed only where nothing can be deleted; read that file, or use a \
+         snapshot or `keel s3 --at 0s`",
+        printable(link),
+        printable(file)
+    ))
+}
+
 impl Found {
     /// The file that holds the content, and its latest version.
     pub fn holder(&self) -> (&Key, &Version) {
@@ -187,6 +196,8 @@ impl Found {
     }
 
     /// Makes a link stand for the file that it leads to. It then has no id, since a tool would ask for it by that.
+    ///
+    /// Where links are not followed it fails, and leaves the link as it is listed.
     async fn follow(&mut self, bucket: Bucket<'_>, asked_id: Option<&str>) -> Result<()> {
         let path = &self.key.path;
         let Some(links) = bucket.links().filter(|_| is_link(path, self.content.size, &self.object.labels.0))
@@ -196,7 +207,13 @@ impl Found {
         if asked_id.is_some() {
             return Err(Links::refuse_version(path).into());
         }
-        let target = Box::pin(links.after_reading(path).file_behind(path)).await?;
+        let target = Box::pin(links.after_reading(path).file_behind(path)).await;
+        if !bucket.follows_links {
+            (self.content.size, self.object.time) = unlike_its_file(self.content.size, target.as_ref().ok());
+            self.object.labels.drop_compared();
+            return Err(not_followed(path, &target?.entry.path).into());
+        }
+        let target = target?;
         let version = target.entry.version.expect("a link leads to a file");
         self.content = version.content.expect("a file has content");
         let file = Object::with_id(version.clone(), VersionId::Null);

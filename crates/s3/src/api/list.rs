@@ -10,7 +10,9 @@ use s3s::{S3Request, dto};
 use super::render::Reply;
 use super::render::{self, Names};
 use super::resume::{Resume, decoded};
-use crate::bucket::{Account, Bucket, LOST_ETAG, Labels, Listing, date_of_link, is_link, path_of};
+use crate::bucket::{
+    Account, Bucket, LOST_ETAG, Labels, Listing, date_of_link, is_link, path_of, unlike_its_file,
+};
 use crate::failure::Result;
 
 struct ListRequest<'a> {
@@ -37,6 +39,7 @@ struct File {
     /// For a link, the path of the file that it leads to. `version` is then that file's.
     holder: Option<String>,
     version: Version,
+    size: u64,
     time: Time,
 }
 
@@ -168,7 +171,7 @@ impl ListRequest<'_> {
         }
         if let Some(links) = &listing.links {
             Box::pin(links.require_none_above_listing(self.prefix, files.len() + page.folders.len())).await?;
-            follow(links, &mut files).await?;
+            show_links(bucket, links, &mut files).await?;
         }
         let mut doubted = Vec::new();
         for file in files {
@@ -185,7 +188,7 @@ impl ListRequest<'_> {
         Ok(page)
     }
 
-    fn object(&self, File { name, holder, version, time }: File) -> Option<dto::Object> {
+    fn object(&self, File { name, holder, version, size, time }: File) -> Option<dto::Object> {
         let content = version.content?;
         let mut labels = Labels(version.metadata);
         if holder.is_some() {
@@ -194,7 +197,7 @@ impl ListRequest<'_> {
         let checksum = labels.checksum();
         Some(dto::Object {
             key: Some(self.names.of(&name)),
-            size: Some(content.size as i64),
+            size: Some(size as i64),
             last_modified: render::time_in_seconds(time),
             checksum_algorithm: render::algorithms(checksum.as_ref()),
             checksum_type: render::checksum_type(checksum.as_ref()),
@@ -208,21 +211,24 @@ impl ListRequest<'_> {
 
 impl File {
     fn of(name: String, version: Version) -> Self {
-        Self { name, holder: None, time: version.original_time(), version }
+        Self { name, holder: None, size: version.size(), time: version.original_time(), version }
     }
 }
 
-/// Shows each link as the file that it leads to. One that leads to none stays as it is, and its read fails.
-async fn follow(links: &Links, files: &mut [File]) -> Result<()> {
+/// Shows each link that is followed as the file that it leads to. Any other stays a name whose read fails.
+async fn show_links(bucket: Bucket<'_>, links: &Links, files: &mut [File]) -> Result<()> {
     let is_to_follow = |file: &&mut File| is_link(&file.name, file.version.size(), &file.version.metadata);
     let files = Vec::from_iter(files.iter_mut().filter(is_to_follow));
     let listed = Vec::from_iter(files.iter().map(|link| (link.name.clone(), link.version.clone())));
     for (link, target) in files.into_iter().zip(links.targets(listed).await?) {
-        if let Some(target) = target
+        if !bucket.follows_links {
+            (link.size, link.time) = unlike_its_file(link.size, target.as_ref());
+        } else if let Some(target) = target
             && let Some(version) = target.entry.version
         {
             link.holder = Some(target.entry.path);
             link.time = date_of_link(&version, target.since);
+            link.size = version.size();
             link.version = version;
         }
     }

@@ -78,8 +78,12 @@ impl Labels {
         let own = Hash::of("keel/s3/link/1", &self.etag(content));
         let parts = self.part_count().unwrap_or(1);
         self.set(ETAG_LABEL, format!("{}-{parts}", hex::encode(&own.0[..16])));
-        self.0.retain(|name, _| !COMPARED.contains(&name.as_str()));
+        self.drop_compared();
         self
+    }
+
+    pub fn drop_compared(&mut self) {
+        self.0.retain(|name, _| !COMPARED.contains(&name.as_str()));
     }
 
     /// The headers of a request that describe the object it writes.

@@ -22,6 +22,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keel::raw::{Handle, Links};
+use keel::{Entry, Target};
 use keel_client::{Attributes, Kind, Recency, User, name_at};
 use keel_http::Budget;
 use keel_proof::{Key, Metadata, ProjectId, Time, Version};
@@ -70,8 +71,10 @@ pub struct Bucket<'a> {
     /// the age.
     pub recency: Recency,
     call: Option<&'a shared_ids::OpenCall>,
-    /// The folder within which links are followed, if they are.
+    /// The folder that no link may leave. `None` if links are plain objects.
     links_top: Option<&'a str>,
+    /// ⚠ Only where nothing can be deleted. A tool would take a link for a copy of its file, and delete the file.
+    pub follows_links: bool,
 }
 
 impl Deref for Account {
@@ -135,6 +138,7 @@ impl Account {
             recency,
             call: None,
             links_top: self.links_top(),
+            follows_links: self.only.is_some() || user.earlier().is_some(),
         })
     }
 
@@ -156,6 +160,7 @@ impl Account {
             recency: Recency::Fresh,
             call: self.call.as_deref(),
             links_top: self.links_top(),
+            follows_links: false,
         })
     }
 }
@@ -165,7 +170,7 @@ impl Bucket<'_> {
         Key::new(self.project, path)
     }
 
-    /// `None` if the gateway follows no links.
+    /// `None` if links are plain objects.
     pub fn links(&self) -> Option<Links> {
         self.links_top.map(|top| Links::new(self.user, self.key(top), self.recency))
     }
@@ -177,7 +182,20 @@ pub fn date_of_link(file: &Version, since: Time) -> Time {
     since.max(file.original_time() + Duration::from_secs(1))
 }
 
-/// Whether an object is a link to be followed. What S3 saved is returned as it was saved, as in a backup of links.
+/// The size and date of a link that is not followed. A tool that moves its file onto it must find it different and older.
+pub fn unlike_its_file(size: u64, target: Option<&Target>) -> (u64, Time) {
+    let Some(Target { entry: Entry { version: Some(file), attributes, .. }, .. }) = target else {
+        return (size, Time(0));
+    };
+    let mut time = file.original_time();
+    if let Some(modified) = attributes.modified {
+        time = time.min(Time(0) + Duration::from_secs(modified.seconds.try_into().unwrap_or(0)));
+    }
+    let size = if size == file.size() { size + 1 } else { size };
+    (size, time - Duration::from_secs(1))
+}
+
+/// Whether an object is a link. What S3 saved is returned as it was saved, as in a backup of links.
 pub fn is_link(path: &str, size: u64, metadata: &Metadata) -> bool {
     Attributes::of_labels(path, size, metadata).kind == Kind::Link && !labels::is_from_s3(metadata)
 }

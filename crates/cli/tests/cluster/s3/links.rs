@@ -32,8 +32,12 @@ async fn a_link_is_read_as_its_file_or_not_at_all() {
          keel admin split --at demo/open/sf --yes; keel snapshot create demo then
          echo other bytes | keel cp - keel://demo/open/store/b"
     ));
-    let gateway = Gateway::start(&shell, "");
-    for (name, bytes) in [("demo", "other bytes\n"), ("demo@then", "some rows\n"), ("vault", "some rows\n")] {
+    let (gateway, read_only) = (Gateway::start(&shell, ""), Gateway::start(&shell, "--at 0s"));
+    for (gateway, name, bytes) in [
+        (&read_only, "demo", "other bytes\n"),
+        (&gateway, "demo@then", "some rows\n"),
+        (&read_only, "vault", "some rows\n"),
+    ] {
         let project = following(&shell, name).await;
         let bucket = name.replace('@', ".AT.");
         let page = gateway.ask(&format!("GET /{bucket}?prefix=open%2Fset%2F"), &[], "").1;
@@ -63,13 +67,43 @@ async fn a_link_is_read_as_its_file_or_not_at_all() {
         assert_eq!(gateway.status(&format!("GET /{bucket}/open/set/good/none"), &[], ""), 404);
     }
     assert_eq!(gateway.status("GET /demo/open/set/good?versionId=1", &[], ""), 409);
-    assert_eq!(gateway.status("PUT /demo/copy", &["x-amz-copy-source:demo/open/set/good"], ""), 200);
-    assert_eq!(gateway.copy_in_parts("demo/open/set/good", "demo/joined", &[]), 200);
+    shell.run("snapshot create demo later");
+    assert_eq!(gateway.status("PUT /demo/copy", &["x-amz-copy-source:demo.AT.later/open/set/good"], ""), 200);
+    assert_eq!(gateway.copy_in_parts("demo.AT.later/open/set/good", "demo/joined", &[]), 200);
     assert_eq!(gateway.status("DELETE /demo/open/set/good", &[], ""), 204);
     assert_eq!(
         shell.run("cat keel://demo/copy keel://demo/joined keel://demo/open/store/b"),
         "other bytes\n".repeat(3)
     );
+}
+
+#[test]
+fn where_its_file_can_be_deleted_a_link_is_listed_and_its_read_fails() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(&format!("project=demo; {TREE}"));
+    let gateway = Gateway::start(&shell, "");
+    let page = gateway.ask("GET /demo?prefix=open%2Fset%2F", &[], "").1;
+    let listed = sizes(&page);
+    assert_eq!(listed.len(), 10);
+    // The file has 10 bytes, and so has the text of the first link.
+    assert!(
+        listed.contains(&("open/set/good", "11")) && listed.contains(&("open/set/twice", "4")),
+        "{listed:?}"
+    );
+    for link in ["demo/open/set/good", "demo/open/set/twice"] {
+        let (status, why) = gateway.ask(&format!("GET /{link}"), &[], "");
+        assert!(status == 409 && why.contains("open/store/b") && why.contains("keel s3 --at 0s"), "{why}");
+        assert_eq!(gateway.status(&format!("HEAD /{link}"), &[], ""), 200);
+        assert_eq!(gateway.status("PUT /demo/copy", &[&format!("x-amz-copy-source:{link}")], ""), 409);
+    }
+    for link in UNREADABLE {
+        let (status, why) = gateway.ask(&format!("GET /demo/open/set/{link}"), &[], "");
+        assert!(status == 409 && why.contains("is a link"), "{link}: {why}");
+    }
+    assert_eq!(gateway.status("GET /demo?prefix=open%2Fset%2Ffolder%2F", &[], ""), 409);
+    assert_eq!(gateway.status("HEAD /demo/open/set/dangling", &[], ""), 200);
+    assert_eq!(gateway.status("GET /demo/open/set/good/none", &[], ""), 404);
 }
 
 #[test]
@@ -108,12 +142,12 @@ fn a_listing_shows_each_target_as_it_was_at_its_first_page() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script("mkdir t; cd t; echo 1 | tee a > b; ln -s a c; ln -s b d; keel cp -r . keel://demo/t");
-    let gateway = Gateway::start(&shell, "");
-    let first = gateway.ask("GET /demo?list-type=2&max-keys=2&prefix=t%2F", &[], "").1;
+    let gateway = Gateway::public(&shell, "keel://demo/t");
+    let first = gateway.unsigned("GET /demo?list-type=2&max-keys=2&prefix=t%2F", &[]).1;
     shell.script("echo much longer | keel cp - keel://demo/t/a; keel rm keel://demo/t/b");
     let token = element(&first, "NextContinuationToken").unwrap();
     let second =
-        gateway.ask(&format!("GET /demo?continuation-token={token}&list-type=2&prefix=t%2F"), &[], "").1;
+        gateway.unsigned(&format!("GET /demo?continuation-token={token}&list-type=2&prefix=t%2F"), &[]).1;
     assert_eq!(elements(&second, "Key"), ["t/c", "t/d"]);
     assert_eq!(elements(&second, "Size"), elements(&first, "Size"));
     let etags = elements(&second, "ETag");
