@@ -20,8 +20,8 @@ A lapsed tally still proves that a log is short (R2). One of an earlier release 
 
 ## The command's half
 
-It waits only if the members that do not answer are a quorum. Each member is asked how long it has not heard from each other one, by its monotonic clock, and the least of those counts as waited. So a recovery that begins
-a minute after the failure does not wait at all, unless a survivor has just been restarted. We did not use the age of the last certificate, which rests on two wall clocks. A lying survivor can skip the wait, but with a quorum missing it can drop saves anyway.
+It waits only if the members that do not answer are a quorum. We first asked each member how long it had not heard from the others, and counted that as waited, so that a recovery which began
+a minute after the failure did not wait at all. That was wrong: silence does not show a stop, and an operator stops members that are cut off just before she recovers ([NO3](bugs/NO3.md)). Now only the command's own pauses count. Each round of plans that gives up a quorum costs the minute.
 
 The wait comes before the fence. After the order it would cost no outage, but a quorum that returned while the new members were off would still confirm saves. And members that return before the fence lose nothing.
 
@@ -31,3 +31,4 @@ can say `--powered-off`, which is true after a fire or a power cut, and those te
 ## Cost
 
 P34's exception grows. Members that stop together for a minute, while another is dead and no secondaries answer, now wait for the operator. A quorum that is only cut off, or paused, is not stopped: no system can tell it that it was given up.
+Nor is one that comes back with most of the followers ([NO1](bugs/NO1.md)).

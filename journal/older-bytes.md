@@ -23,6 +23,11 @@ The occasions were guesses, because a plain copy is for good and calls the opera
 The notes are in the index. A transfer makes them before its checkpoint, from the leaves that are newer than our state, so its cost follows the absence and not the ring. A pass that finds content missing makes them from the
 files' histories. A member that lacks nothing has none, and its passes take no extra step.
 
+A pass came too late for a member that follows by blocks, in a project that keeps no old versions. So the backfill notes what each large save replaces, and forgets it when it has gathered the save. That costs two lookups and two writes to the index
+for each large overwrite, which we have not timed. Keeping the earlier state until the backfill fails would be free while all is well, but a sweep or a crash could come first, and a long queue would hold many states.
+
+A lost index lost the notes, so they are copied to a file before each checkpoint, if they have changed. A log of changes would write less, but needs torn ends and compaction. The copy is whole, so a member with millions of notes pays for all of them each time that one changes.
+
 ## Erased or expired
 
 The state has no record of an erasure, and a member that copies a state sees no requests. But nothing else removes a version before the project's limits allow. So a note has the time at which its version was replaced.
@@ -30,8 +35,8 @@ We first wrote that test against the present limits alone. An owner who lengthen
 
 ## What is left
 
-- A member that follows by blocks notes a version only in a full pass. One that expires sooner, as with no old versions kept, can be freed. The earlier code did not cover that either.
-- A version that is erased when it is due anyway passes for expired.
-- A lost index loses the notes, and a state that cannot be read gives none.
+- Bytes that a member loses after it had them are found missing only in a full pass, and the older version may have expired by then ([FS15a](bugs/FS15a.md)).
+- A version that is erased when it is due anyway passes for expired ([FU3a](bugs/FU3a.md)).
+- A state that cannot be read gives no notes. Nor does a move to another project or ring ([NO8](bugs/NO8.md)).
 - A file that was saved again and moved is not covered if a new, whole file has taken its old name, or if the disk is too full to ask for content.
 - A full member gains no room from an overwrite, since it cannot take the new bytes. Deletes free it as before.

@@ -1,6 +1,6 @@
 # OP19a: a quorum that a recovery gave up confirmed saves when it came back
 
-**State:** fixed. A model found it, fixing [OP19](OP19.md).
+**State:** fixed, but for [NO1](NO1.md). A model found it, fixing [OP19](OP19.md).
 
 ## How it showed
 

@@ -10,7 +10,7 @@ Only the same order, given again, finished a folder. After the restart the membe
 
 A start removes every unfinished folder. The store sets versions aside before it stores the next checkpoint ([CO40](CO40.md)), so the state and its chunks are still there, and what is really dropped is copied again.
 
-Since [rule F10](../older-bytes.md), the finder's member makes no such folder at all.
+Since [rule F10](../older-bytes.md), the finder's member makes no such folder at all. So we killed one that was setting aside 1,500 saves which a recovery had dropped. After its restart it had all of them, and no unfinished folder.
 
 ## What else was weighed
 

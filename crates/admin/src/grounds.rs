@@ -31,8 +31,8 @@ const ERA_SLACK: u64 = 1000;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Grounds {
-    /// The changes of administrators, oldest first.
-    rotations: Vec<Order>,
+    /// The changes of administrators, oldest first, and then the revocations that a recovery's signers have kept (rule O5).
+    kept: Vec<Order>,
     endorsements: Vec<Endorsement>,
     rings: BTreeMap<RingId, RingGrounds>,
     layouts: Layouts,
@@ -91,16 +91,16 @@ pub enum Objection {
 impl<T: Transport> Operator<T> {
     /// Gathers the grounds for these orders. It surveys the cluster only if they name voting keys.
     pub async fn grounds(&self, orders: &[Order]) -> Grounds {
-        let rotations = self.directory.rotations.values().cloned().collect();
+        let kept = self.directory.rotations.values().cloned().collect();
         let rings = BTreeSet::from_iter(orders.iter().flat_map(|order| rings_with_keys_in(&order.command)));
         let layouts = Layouts::for_orders(&self.directory, orders);
         if rings.is_empty() {
-            return Grounds { rotations, layouts, ..Grounds::default() };
+            return Grounds { kept, layouts, ..Grounds::default() };
         }
         let survey = self.survey().await;
         let named = survey.rings.iter().filter(|(id, _)| rings.contains(id));
         let rings = named.map(|(id, ring)| (*id, RingGrounds::of(ring))).collect();
-        Grounds { rotations, endorsements: survey.endorsements, rings, layouts }
+        Grounds { kept, endorsements: survey.endorsements, rings, layouts }
     }
 }
 
@@ -145,7 +145,22 @@ impl RingGrounds {
 impl Grounds {
     /// The changes that lead to the administrators who are to sign. [`Self::check`] verifies them.
     pub fn rotations(&self) -> &[Order] {
-        &self.rotations
+        &self.kept[..self.kept.iter().take_while(|it| it.appointed().is_some()).count()]
+    }
+
+    /// None is verified.
+    pub fn revocations(&self) -> &[Order] {
+        &self.kept[self.rotations().len()..]
+    }
+
+    /// Adds the revocations among these orders, for whoever runs the recovery.
+    pub fn add_revocations(&mut self, orders: Vec<Order>) {
+        for order in orders {
+            if order.revoked().next().is_some() && order.appointed().is_none() && !self.kept.contains(&order)
+            {
+                self.kept.push(order);
+            }
+        }
     }
 
     /// Adds the layouts whose records the orders restore.
@@ -157,11 +172,11 @@ impl Grounds {
     pub fn check(&self, directory: &Directory, now: Time, order: &Order) -> Result<(), Objection> {
         check_dates(now, order)?;
         let (verifier, founders) = (&Verifier::default(), &directory.founding.administrators);
-        if order.appointment != self.rotations.last().map(Order::digest)
+        if order.appointment != self.rotations().last().map(Order::digest)
             || verifier
-                .rotations(directory.cluster, founders, directory.appointment(), &self.rotations)
+                .rotations(directory.cluster, founders, directory.appointment(), self.rotations())
                 .is_err()
-                && !directory.is_appointed_again_by(&self.rotations)
+                && !directory.is_appointed_again_by(self.rotations())
         {
             return Err(Objection::OtherAdministrators);
         }

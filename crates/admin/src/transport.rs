@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_proof::{Delegation, Hash, Height, Key, Op, Order, ProjectId, ProvenOrder, RingId, ServerId, Time};
+use keel_proof::{Delegation, Hash, Height, Key, Op, Order, ProjectId, ProvenOrder, ServerId, Time};
 use keel_wire::admin::{Cursor, Instruction};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{Read, ToReads};
@@ -50,7 +50,6 @@ pub enum Question {
     Keep(Box<Order>),
     /// What a server has kept, with the revocations from this date on.
     Kept(Time),
-    Silences(RingId),
 }
 
 pub struct Heard {
@@ -64,7 +63,6 @@ impl Question {
             Self::Seats => Message::Consensus(ToConsensus::GetStatus(tag)),
             Self::MoreSeats(cursor) => Message::Consensus(ToConsensus::GetMoreStatus(tag, cursor)),
             Self::Layout { known, nth } => Message::Consensus(ToConsensus::GetLayout { tag, known, nth }),
-            Self::Silences(ring) => Message::Consensus(ToConsensus::GetSilences(tag, ring)),
             Self::Holdings => Message::Reads(ToReads::GetStatus(tag)),
             Self::Reserve(proven_order) => Message::Reads(ToReads::Reserve(tag, proven_order)),
             Self::Keep(order) => Message::Reads(ToReads::Keep(tag, order)),

@@ -1,15 +1,15 @@
 //! Backfill: fetching the content of saves that were certified on other members' receipts.
 //!
 //! A save needs receipts from only 2f+1 members, so the other f may not have its content when its block becomes
-//! final.
+//! final. Until they have, the version that it replaced is a fallback (rule F10).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Lease, Owner, Snapshot};
+use keel_machine::{Action, Fallback, Instant, Lease, Owner, Snapshot, Write};
 use keel_proof::content::{Content, Visited};
-use keel_proof::{Block, ProjectId, RingId, Time};
+use keel_proof::{Block, Hash, ProjectId, RingId, Time};
 
 use crate::ctx::Ctx;
 use crate::gather::{Budget, Failure, Gap, Gathering, Options, Progress};
@@ -39,16 +39,25 @@ type Group = (RingId, u64);
 
 #[derive(Default)]
 pub struct Backfill {
-    /// Each save has the time at which it was queued.
-    queued: VecDeque<(RingId, ProjectId, Content, Owner, Instant)>,
-    gatherings: Vec<(Group, Gathering, Instant)>,
+    /// Each save has the id of its fallback, and the time at which it was queued.
+    queued: VecDeque<(RingId, ProjectId, Content, Owner, Option<Hash>, Instant)>,
+    gatherings: Vec<(Group, Gathering, Option<Hash>, Instant)>,
     visited: BTreeMap<Group, Visited>,
     next_tick: Instant,
 }
 
 impl Backfill {
     /// Queues the large content that these final blocks saved. Returns false if there was no room for all of it.
-    pub fn queue(&mut self, now: Instant, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> bool {
+    /// `before` is the ring's previous snapshot.
+    pub fn queue(
+        &mut self,
+        now: Instant,
+        before: Option<&Snapshot>,
+        snapshot: &Snapshot,
+        blocks: &[Arc<Block>],
+        out: &mut Vec<Action>,
+    ) -> bool {
+        let mut has_room = true;
         let entries = blocks.iter().flat_map(|block| &block.batch.entries);
         for request in entries.map(|entry| &entry.signed.request) {
             let Some(content) = request.large_content() else { continue };
@@ -58,13 +67,18 @@ impl Backfill {
             if matches!(outcome, Ok(Some(outcome)) if !outcome.is_applied()) {
                 continue;
             }
+            let fallback =
+                before.and_then(|it| Fallback::replaced_by(content, &request.key, it, &snapshot.state));
+            let id = fallback.as_ref().map(Fallback::id);
+            out.extend(fallback.map(|it| Action::Write(Write::KeepFallback(it.into()))));
             if self.queued.len() == QUEUED {
-                return false;
+                has_room = false;
+                continue;
             }
             let saver = Owner::new(&request.author, keel_wire::chunks::file_tag(&request.key.path));
-            self.queued.push_back((snapshot.ring(), request.key.project, content, saver, now));
+            self.queued.push_back((snapshot.ring(), request.key.project, content, saver, id, now));
         }
-        true
+        has_room
     }
 
     /// Returns the rings for which some chunk could not be fetched.
@@ -75,7 +89,7 @@ impl Backfill {
         }
         self.next_tick = now + TICK;
         while self.gatherings.len() < AT_ONCE
-            && let Some((ring, project, content, saver, queued)) = self.queued.pop_front()
+            && let Some((ring, project, content, saver, fallback, queued)) = self.queued.pop_front()
         {
             // A reconciliation pass may have gone by this file before the version was saved. The lease keeps that
             // pass from collecting the chunks.
@@ -87,14 +101,19 @@ impl Backfill {
             };
             let group = group_of(ring, ctx);
             self.gatherings.extend(
-                Gathering::new(ring, project, content, options).map(|gathering| (group, gathering, queued)),
+                Gathering::new(ring, project, content, options)
+                    .map(|gathering| (group, gathering, fallback, queued)),
             );
         }
         let steps = STEPS.min(STEPS_IN_ALL / self.gatherings.len().max(1));
-        self.gatherings.retain_mut(|(group, gathering, _)| {
+        self.gatherings.retain_mut(|(group, gathering, fallback, _)| {
             let visited = self.visited.entry(*group).or_default();
             match gathering.advance(now, &mut Budget::of(steps), visited, ctx, out) {
-                Ok(progress) => progress != Progress::Complete,
+                Ok(Progress::Complete) => {
+                    out.extend(fallback.map(|id| Action::Write(Write::DropFallback(id))));
+                    false
+                }
+                Ok(Progress::Waiting | Progress::OutOfSteps) => true,
                 Err(Failure::Malformed(_)) => false,
                 Err(failure) => {
                     failed.push((gathering.ring, gathering.gap(&failure)));
@@ -115,13 +134,13 @@ impl Backfill {
     }
 
     pub fn is_filling(&self, ring: RingId) -> bool {
-        self.gatherings.iter().any(|(_, it, _)| it.ring == ring)
+        self.gatherings.iter().any(|(_, it, ..)| it.ring == ring)
             || self.queued.iter().any(|(of, ..)| *of == ring)
     }
 
     /// The rings with a save that is [`LATE`].
     pub fn late_rings(&self, now: Instant) -> BTreeSet<RingId> {
-        let begun = self.gatherings.iter().map(|(_, it, queued)| (it.ring, queued));
+        let begun = self.gatherings.iter().map(|(_, it, _, queued)| (it.ring, queued));
         let all = begun.chain(self.queued.iter().map(|(ring, .., queued)| (*ring, queued)));
         all.take_while(|(_, queued)| now.since(**queued) > LATE).map(|(ring, _)| ring).collect()
     }
@@ -137,11 +156,11 @@ fn group_of(ring: RingId, ctx: &Ctx) -> Group {
 
 #[cfg(test)]
 mod tests {
-    use keel_machine::{Context, Disk, Kept, Write};
+    use keel_machine::{Context, Disk, Kept};
     use keel_proof::content::{Chunk, ChunkId};
     use keel_proof::map::{MemoryNodes, NodeSource};
     use keel_proof::{Administrators, Founding, RingPlan, Role, Server, Site};
-    use keel_proof::{Blob, Directory, Hash, Member, SecretKey, ServerId, SiteId, encode};
+    use keel_proof::{Blob, Directory, Member, SecretKey, ServerId, SiteId, encode};
 
     use super::*;
 
@@ -233,7 +252,7 @@ mod tests {
 
         let (mut ctx, mut backfill, mut out) = (server_with(chunks), Backfill::default(), Vec::new());
         backfill.queued.extend(
-            [(RingId::CATALOG, ProjectId(1), content, Owner { writer: 1, file: 1 }, Instant::default());
+            [(RingId::CATALOG, ProjectId(1), content, Owner { writer: 1, file: 1 }, None, Instant::default());
                 2 * AT_ONCE],
         );
         while let Some(now) = backfill.deadline() {

@@ -106,6 +106,11 @@ impl Consensus {
         }
     }
 
+    /// Whether the log has a certified block of this ring that could not be replayed.
+    pub fn is_short_of_its_log(&self, ring: RingId) -> bool {
+        self.checkpoints.unreplayed.has_certified(ring)
+    }
+
     /// The states in which we may have confirmed saves, each with whether it is final. Each ring's highest is first.
     pub fn voted_states(&self) -> impl Iterator<Item = (keel_machine::Branch<'_>, bool)> {
         self.replicas.iter().flat_map(|replica| {
@@ -228,10 +233,6 @@ impl Consensus {
             }
             (Peer::Client(link), ToConsensus::GetLayout { tag, known, nth }) => {
                 ctx.reply(link, tag, report::layout(&ctx.context.directory, known, nth))
-            }
-            (Peer::Client(link), ToConsensus::GetSilences(tag, ring)) => {
-                let silences = self.replicas.get_mut(ring).map(|replica| replica.silences(ctx));
-                ctx.reply(link, tag, Reply::Silences(silences.unwrap_or_default()))
             }
             (Peer::Client(_), ToConsensus::Seen(certificate)) => {
                 self.replicas.visit(certificate.header.ring, |replica| replica.on_seen(ctx, certificate));

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Reached, State};
-use keel_proof::{Hash, Key, KeyRange, ProjectId, Settings, Time, Version};
+use keel_proof::{Hash, Key, KeyRange, ProjectId, Settings, Time, Version, VersionNumber};
 
 use crate::{Branch, Disk, Snapshot};
 
@@ -31,6 +31,15 @@ pub struct Fallback {
 impl Fallback {
     pub fn id(&self) -> Hash {
         Hash::of("keel/fallback/1", &(&self.key, self.version.number))
+    }
+
+    /// The file's latest version in `before`, if it has content, and this content has taken its place by `after`.
+    pub fn replaced_by(content: Content, key: &Key, before: &Snapshot, after: &State) -> Option<Self> {
+        let version = before.state.latest(key).ok()??;
+        if version.content? == content || after.latest(key).ok()??.content != Some(content) {
+            return None;
+        }
+        Some(Self { key: key.clone(), version, replaced: before.certificate.header.time, has_expired: false })
     }
 
     /// If this disk lacks the file's newest content: the newest version in its history that the disk has whole.
@@ -158,10 +167,24 @@ impl Jump {
             return Ok(None);
         };
         let settings = self.from.ledger(key.project)?.settings;
-        let mut fallback = Fallback { key, version, replaced: self.from_time, has_expired: false };
+        let replaced = self.time_of_next(&key, &version, latest)?.unwrap_or(self.from_time);
+        let mut fallback = Fallback { key, version, replaced, has_expired: false };
         fallback.has_expired =
             !fallback.is_listed(&self.to, latest)? && fallback.is_due(settings, latest, self.to_time);
         fallback.reviewed(&self.to, self.to_time, disk, true)
+    }
+
+    /// When this version was replaced, if the later state still lists the next.
+    fn time_of_next(
+        &self,
+        key: &Key,
+        version: &Version,
+        latest: &Version,
+    ) -> Result<Option<Time>, MissingNode> {
+        if latest.number.count() == version.number.count() + 1 {
+            return Ok(Some(latest.time));
+        }
+        Ok(self.to.change().old_version(key, VersionNumber(version.number.0 + 1))?.map(|next| next.time))
     }
 }
 

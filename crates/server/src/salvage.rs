@@ -75,7 +75,11 @@ impl Salvage {
             match newest_whole(states) {
                 Some(catalog) if ring == RingId::CATALOG => projects.extend(projects_in_catalog(&catalog)),
                 None if ring == RingId::CATALOG => {}
-                Some(found) if found.state.has_projects() == Ok(false) => {}
+                Some(found) if found.state.has_projects() == Ok(false) => {
+                    if found.is_superseded {
+                        salvage.stateless.push(ring);
+                    }
+                }
                 Some(found) => {
                     let registered = found.state.registered_projects(&found.range).unwrap_or_default();
                     projects.extend(registered.into_iter().filter_map(|it| Some(it.claim?.1)));
@@ -123,7 +127,8 @@ fn proven_states(remains: &Arc<Remains>, directory: &Directory) -> Vec<SalvagedS
     let replayed = replay(remains, &directory, snapshots);
     for (branch, is_final) in replayed.voted_states() {
         chains.insert(branch.epoch_chain.ring(), branch.epoch_chain.clone());
-        states.push(SalvagedState::new(branch, is_final));
+        let is_superseded = replayed.is_short_of_its_log(branch.epoch_chain.ring());
+        states.push(SalvagedState { is_superseded, ..SalvagedState::new(branch, is_final) });
     }
     for ring in remains.certificates.keys() {
         if let Some(epoch_chain) = chains.remove(ring).or_else(|| directory.epoch_chain(*ring)) {
@@ -175,18 +180,25 @@ fn has_root(state: &State) -> bool {
     state.has_projects().is_ok()
 }
 
-/// If none is whole, the newest of which anything can be read.
+/// The newest that is whole, unless more files can be read in a later one that is damaged.
 fn newest_whole(mut states: Vec<SalvagedState>) -> Option<SalvagedState> {
     states.sort_by_key(|it| Reverse((it.header.epoch, it.header.height, it.is_certified)));
+    let is_short = states.iter().any(|it| it.is_superseded);
     states.dedup_by_key(|it| it.header.root);
     let newest = states.first()?.header.root;
     states.retain(|it| has_root(&it.state));
-    let mut walked = states.iter().take(MOST_WALKED);
-    let whole = walked.find(|it| it.state.all_versions(&it.range).all(|version| version.is_ok()));
-    let chosen = whole.or(states.first())?;
+    let is_whole = |it: &SalvagedState| it.state.all_versions(&it.range).all(|version| version.is_ok());
+    let whole = states.iter().take(MOST_WALKED).position(is_whole);
+    let candidates = states.iter().take(whole.map_or(MOST_WALKED, |at| at + 1)).enumerate();
+    let (at, chosen) = match whole {
+        Some(0) => (0, &states[0]),
+        _ => candidates.max_by_key(|(at, it)| {
+            (it.state.readable_files(&it.range).count(), whole == Some(*at), Reverse(*at))
+        })?,
+    };
     Some(SalvagedState {
-        is_whole: whole.is_some(),
-        is_superseded: chosen.header.root != newest,
+        is_whole: whole == Some(at),
+        is_superseded: is_short || chosen.header.root != newest,
         ..chosen.clone()
     })
 }

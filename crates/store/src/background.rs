@@ -50,8 +50,9 @@ pub fn run(
             Chore::Index(packed) => shared.kept.index(packed)?,
             Chore::Abandon(ring) => checkpointer.abandon(ring)?,
             Chore::SetAside(dropped) => crate::set_aside::store(shared, &dropped, &mut waiting)?,
-            Chore::FindFallbacks(jump) => crate::fallbacks::find(shared, &jump)?,
+            Chore::FindFallbacks(jump) => shared.fallbacks.find(shared, &jump)?,
             Chore::Checkpoint(part, ticket, snapshots) => {
+                shared.fallbacks.copy()?;
                 checkpointer.store(&snapshots, part == Part::Consensus || shared.role == Role::Secondary)?;
                 (shared.report)(Completion::Checkpointed(part, ticket));
                 checkpointer.collect()?;

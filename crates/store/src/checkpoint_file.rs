@@ -9,14 +9,14 @@
 //! index has the same entries, which count only if this file is missing or damaged.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Hash, RingId, encode};
+use keel_proof::RingId;
 
-use crate::device::{self, Device};
-use crate::{Checkpoint, Error};
+use crate::device::Device;
+use crate::{Checkpoint, checked_file};
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Stored {
@@ -38,20 +38,20 @@ impl CheckpointFile {
 
     /// `None` if the file is missing or damaged.
     pub fn read(&self) -> io::Result<Option<Stored>> {
-        let read = device::if_found(fs::read(&self.path)).map_err(|error| Error::reading(&self.path, error));
-        let Some(bytes) = read? else { return Ok(None) };
-        let checked = bytes.split_first_chunk().filter(|(sum, rest)| Hash::of_bytes(rest).0 == **sum);
-        checked.map(|(_, rest)| borsh::from_slice(rest)).transpose()
+        checked_file::read(&self.path)
     }
 
     pub fn write(&self, stored: &Stored) -> io::Result<()> {
-        let bytes = encode(stored);
-        self.device.replace(&self.path, &[&Hash::of_bytes(&bytes).0[..], &bytes].concat())
+        checked_file::write(self.device, &self.path, stored)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
+    use keel_proof::{Hash, encode};
+
     use super::*;
 
     /// These bytes are stored. If they must change, raise the data folder's format too.

@@ -1,7 +1,7 @@
 //! The index: the tables that grow with the number of files, in an LSM tree (fjall).
 //!
-//! Nothing here is irreplaceable but the names of fallbacks. The chunks' locations can be rebuilt from the packs, and a primary has its
-//! checkpoints [in a file too](crate::checkpoint_file). So a damaged entry reads as "not found", and is written again. The
+//! Nothing here is irreplaceable. The chunks' locations can be rebuilt from the packs, and a primary has its fallbacks and
+//! checkpoints [in files too](crate::checkpoint_file). So a damaged entry reads as "not found", and is written again. The
 //! whole index is set aside if it is [damaged](damage) so that it no longer opens, or if it stopped the server and then fails a
 //! full read.
 

@@ -6,7 +6,8 @@
 //! tables/  the list of each pack's chunks       never synced; made again from the pack if damaged
 //! content/ where the other content folders are  each has its own packs/ and tables/
 //! nodes/   each ring's Merkle map               append-only; compacted when mostly dead; copied from peers if damaged
-//! index/   chunk locations, leases, checkpoints rebuilt from the tables if damaged, without its fallbacks
+//! index/   chunk locations, leases, checkpoints rebuilt from the tables if damaged
+//! fallbacks     a copy of the index's fallbacks  replaced whole, before a checkpoint; absent until there is one
 //! checkpoints   a primary's checkpoints         replaced whole; taken from the index if damaged
 //! cache/   cached chunks                        never synced; checked by their hashes after a start
 //! set-aside/ saves that a recovery dropped     plain files, which only the operator deletes
@@ -23,6 +24,7 @@ pub mod salvage;
 pub mod wal_writer;
 
 mod background;
+mod checked_file;
 mod checkpoint;
 mod checkpoint_file;
 mod chunks;
@@ -204,9 +206,9 @@ impl Store {
             Write::Lease(id, lease) => self.or_fail(kept.lease(id, *lease)),
             Write::Adopt(_) | Write::FindFallbacks(_) => {}
             Write::KeepFallback(fallback) => {
-                return self.or_fail(fallbacks::keep(&self.shared.index, fallback));
+                return self.or_fail(self.shared.fallbacks.keep(fallback));
             }
-            Write::DropFallback(id) => return self.or_fail(fallbacks::forget(&self.shared.index, id)),
+            Write::DropFallback(id) => return self.or_fail(self.shared.fallbacks.forget(id)),
             Write::Discard(id, time) => {
                 if let Some(place) = self.or_fail(kept.discard(id, *time)) {
                     self.shared.hot.remove(id);

@@ -16,6 +16,7 @@ use crate::checkpoint_file::CheckpointFile;
 use crate::chunks::{self, Cache, CacheSweep, Hot, Kept};
 use crate::content_folders::ContentFolders;
 use crate::device::{self, Device};
+use crate::fallbacks::Fallbacks;
 use crate::index::{self, Index, Table};
 use crate::nodes::Nodes;
 use crate::owner::Owner;
@@ -40,6 +41,7 @@ pub struct Shared {
     pub index: Index,
     /// A secondary has none, since it can copy every state again.
     pub checkpoint_file: Option<CheckpointFile>,
+    pub fallbacks: Fallbacks,
     pub kept: Arc<Kept>,
     pub cache: Cache,
     pub cache_sweep: Option<CacheSweep>,
@@ -96,6 +98,7 @@ impl Shared {
             folder: folder.into(),
             role: config.role,
             device,
+            fallbacks: Fallbacks::open(folder, device, index.clone())?,
             index,
             checkpoint_file,
             kept,

@@ -44,8 +44,6 @@ pub enum ToConsensus {
     GetLayout { tag: Tag, known: Hash, nth: u8 },
     /// From a reader whose floor you are behind: that floor's certificate (rule R4).
     Seen(Certificate),
-    /// Asks a member of this ring for [`Reply::Silences`](crate::reply::Reply::Silences).
-    GetSilences(Tag, RingId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -277,7 +275,6 @@ impl ToConsensus {
             | Self::Await { .. }
             | Self::GetStatus(_)
             | Self::GetMoreStatus(..)
-            | Self::GetSilences(..)
             | Self::GetLayout { .. }
             | Self::Seen(_)
             | Self::Followed { .. }

@@ -64,8 +64,6 @@ pub enum Reply {
     Layout(Option<keel_proof::LayoutProof>),
     /// The answer to `GetKept`.
     KeptOrders(Vec<keel_proof::Order>),
-    /// For each other member: the whole seconds since its last heartbeat, or since the server opened the ring (rule F9).
-    Silences(Vec<(keel_proof::ServerId, u64)>),
     /// The reader is a member, and the answer proves that her right is suspended (rule W24).
     Unconfirmed {
         answer: Answer,

@@ -273,7 +273,7 @@ impl Pass {
                 let stage = self.fallbacks.clone().zip(ctx.seats.get(self.ring).cloned());
                 let unobtained = Some(self.unobtained.clone()).filter(|_| self.purpose != Purpose::Collect);
                 Aside::start(class, out, move |disk| match stage {
-                    // A member seldom has any fallback, and then needs no step for them.
+                    // A member that has no fallback needs no step for them.
                     Some((stage, snapshot)) if !stage.is_idle(disk) => {
                         Read::Fallbacks(stage.read(disk, &snapshot, unobtained.as_ref()))
                     }

@@ -64,6 +64,24 @@ fn the_file_beside_a_key_brings_back_the_changes_and_a_revocation() {
 }
 
 #[test]
+fn a_signer_of_a_recovery_passes_back_the_revocations_that_she_has_kept() {
+    let mut cluster = backed_up(Installation::running());
+    succeeds(&mut cluster.order(&["revoke", "una"]));
+    restore(&mut cluster);
+    fs::remove_dir_all(cluster.path("ann")).unwrap();
+    fs::rename(cluster.path("ann.backup"), cluster.path("ann")).unwrap();
+    let mut job = cluster.begin(&["recover"]);
+    while let Some(file) = job.next_file() {
+        succeeds(cluster.keel("bo", &["admin", "sign", "--yes", "--lost", "a-1,b-1,c-1,d-1"]).arg(&file));
+    }
+    let (has_succeeded, said) = cluster.finish(job, None);
+    assert!(has_succeeded, "{said}");
+    succeeds(&mut cluster.keel("ann", &["accept-loss"]));
+    let users = succeeds(&mut cluster.admin(&["users"])).to_lowercase();
+    assert!(users.lines().any(|line| line.contains("una") && line.contains("revoked")), "{users}");
+}
+
+#[test]
 fn a_recovery_takes_no_revocation_from_a_server_unless_those_in_office_signed_it() {
     let cluster = Installation::running();
     let founded = Profile::open(cluster.path("ann")).unwrap().directory().clone();

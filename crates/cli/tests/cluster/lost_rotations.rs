@@ -160,7 +160,7 @@ fn servers_are_added_under_a_repeated_change_too() {
 }
 
 /// The second primary of each site holds the rings 2, 4, 6 and 8, and is down during the first recovery.
-fn rings_that_kept_the_change_take_a_revocation(is_repeated: bool) {
+fn rings_that_kept_the_change_take_a_revocation(is_repeated: bool) -> Installation {
     let (mut cluster, second) = (Installation::prepared(), ["a-2", "b-2", "c-2", "d-2"]);
     second.iter().for_each(|name| cluster.prepare(name, &[]));
     succeeds(&mut cluster.admin(&["init", "cluster.toml"]));
@@ -190,6 +190,20 @@ fn rings_that_kept_the_change_take_a_revocation(is_repeated: bool) {
     if !is_repeated {
         succeeds(&mut cluster.order(&["rotate", "--threshold", "1", &keys[0]]));
     }
+    cluster
+}
+
+// Known issue OP53a.
+#[test]
+#[should_panic(expected = "some rings take no order")]
+fn rings_that_kept_a_lost_change_take_orders_under_its_repetition() {
+    let cluster = rings_that_kept_the_change_take_a_revocation(true);
+    let rotated = cluster.order(&["rotate", "--threshold", "1", &cluster.key_of("ann")]).output().unwrap();
+    assert!(
+        rotated.status.success(),
+        "some rings take no order: {}",
+        String::from_utf8_lossy(&rotated.stderr)
+    );
 }
 
 #[test]

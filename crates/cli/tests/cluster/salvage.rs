@@ -113,3 +113,72 @@ fn a_backup_of_only_nodes_and_packs_gives_its_files_if_their_certificates_are_tr
     fails(&mut cluster.admin(&["salvage", "backup", "--to", "forged"]), 1, "can be proved");
     assert!(!cluster.path("forged/latest").exists());
 }
+
+#[test]
+fn a_folder_that_has_a_part_of_a_split_project_names_the_rest_and_fails() {
+    let mut cluster = with_a_project();
+    succeeds(&mut cluster.keel("una", &["project", "set", "p", "--split-by-name", "yes", "--yes"]));
+    ["a", "b", "y", "z"].iter().for_each(|name| save(&cluster, &format!("keel://p/{name}"), name));
+    for at in ["p/b", "p/y", "p/z"] {
+        succeeds(&mut cluster.order(&["split", "--at", at]));
+    }
+    cluster.add(&["d-2"]);
+    cluster.await_all_well();
+    succeeds(&mut cluster.order(&["rebalance"]));
+    cluster.await_all_well();
+    cluster.stop("d-2", Signal::TERM);
+    let lack = "this folder lacks the part of a project from \"p/";
+    fails(&mut cluster.admin(&["salvage", "d-2", "--to", "all"]), 1, lack);
+    fails(&mut cluster.admin(&["salvage", "d-2", "--project", "p", "--to", "one"]), 1, lack);
+    assert!((1..4).contains(&fs::read_dir(cluster.path("one/latest/p")).unwrap().count()));
+}
+
+/// Changes one byte wherever this text is in the folder's files.
+fn spoil(folder: &Path, text: &[u8]) {
+    for path in fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()) {
+        if path.is_dir() {
+            spoil(&path, text);
+            continue;
+        }
+        let mut bytes = fs::read(&path).unwrap();
+        for at in Vec::from_iter((0..bytes.len()).filter(|at| bytes[*at..].starts_with(text))) {
+            bytes[at] ^= 1;
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[test]
+fn a_damaged_node_costs_only_its_own_files() {
+    let cluster = with_a_project();
+    fs::create_dir(cluster.path("in")).unwrap();
+    let names = (0..100).map(|nth| format!("file-{nth}")).chain(["a-spoilt-name".into()]);
+    names.for_each(|name| fs::write(cluster.path("in").join(name), "text").unwrap());
+    succeeds(&mut cluster.keel("una", &["cp", "-r", "in/", "keel://p/"]));
+    let exported = |to: &str| fs::read_dir(cluster.path(to).join("latest/p")).map_or(0, Iterator::count);
+    eventually("a checkpoint has the files", || {
+        let script = "rm -rf backup salvaged; mkdir backup; cp -a a-1/data/nodes a-1/data/packs backup";
+        Command::new("sh").args(["-c", script]).current_dir(cluster.path("")).status().unwrap();
+        cluster.admin(&["salvage", "backup"]).output().unwrap();
+        exported("salvaged") == 101
+    });
+    spoil(&cluster.path("backup/nodes"), b"a-spoilt-name");
+    fails(&mut cluster.admin(&["salvage", "backup", "--to", "rest"]), 1, "may be missing");
+    assert!((101 - 16..101).contains(&exported("rest")), "{}", exported("rest"));
+}
+
+#[test]
+fn a_folder_whose_log_is_damaged_or_gone_is_exported_and_fails() {
+    let mut cluster = with_a_project();
+    cluster.stop("d-1", Signal::KILL);
+    save(&cluster, "keel://p/f", "first");
+    cluster.stop("a-1", Signal::TERM);
+    succeeds(&mut cluster.admin(&["salvage", "a-1", "--to", "sound"]));
+    let log = cluster.path("a-1/data/log");
+    for segment in fs::read_dir(&log).unwrap() {
+        fs::write(segment.unwrap().path(), [7; 9000]).unwrap();
+    }
+    fails(&mut cluster.admin(&["salvage", "a-1", "--to", "damaged"]), 1, "cannot read a-1/data/log");
+    fs::remove_dir_all(log).unwrap();
+    fails(&mut cluster.admin(&["salvage", "a-1", "--to", "gone"]), 1, "cannot read a-1/data/log");
+}

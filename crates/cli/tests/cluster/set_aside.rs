@@ -58,9 +58,6 @@ fn a_recovery_that_gives_up_a_quorum_waits_before_it_fences_anyone() {
     cluster.add(&["a-2", "b-2", "c-2"]);
     cluster.await_all_well();
     LOST.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
-    // Only a survivor that has just started is sure not to have counted the minute already.
-    cluster.stop("d-1", Signal::KILL);
-    cluster.start("d-1");
     let arguments = ["admin", "--yes", "--key", "bo/user.key", "recover", "--lost", &LOST.join(",")];
     let mut job = Process(cluster.keel("ann", &arguments).stdout(Stdio::piped()).spawn().unwrap());
     let mut said = BufReader::new(job.0.stdout.take().unwrap()).lines().map(Result::unwrap);

@@ -92,10 +92,6 @@ impl Peers {
         self.heard.get(&server).is_some_and(|heard| now.since(heard.at) <= SILENCE)
     }
 
-    pub fn last_heard(&self, server: ServerId) -> Option<Instant> {
-        self.heard.get(&server).map(|heard| heard.at)
-    }
-
     pub fn is_lost(&self, now: Instant, server: ServerId) -> bool {
         self.heard.get(&server).is_some_and(|heard| now.since(heard.at) > LOST)
     }

@@ -56,10 +56,10 @@ pub(super) struct Restart {
     last_in_touch: Option<InTouch>,
     /// Whether the log has lost nothing since then, so that the member is like one that was only paused.
     is_whole: bool,
-    /// When this replica was opened, by both clocks.
+    /// When this replica was opened.
     opened: Time,
-    opened_at: Instant,
-    /// Whether the reads part may serve our state although we have not caught up (rule R4).
+    /// From when the reads part may serve our state although we have not caught up, and whether it does (rule R4).
+    stranded_at: Instant,
     is_stranded: bool,
     /// The lowest and the highest place of the statements that we have signed since the start.
     signed: Option<(Place, Place)>,
@@ -95,7 +95,7 @@ impl Restart {
             last_in_touch: None,
             is_whole: false,
             opened: ctx.now.time,
-            opened_at: ctx.instant(),
+            stranded_at: ctx.instant() + STRANDED_AFTER,
             is_stranded: false,
             signed: None,
             unheard: BTreeSet::new(),
@@ -399,7 +399,7 @@ impl Replica {
     fn tell_if_stranded(&mut self, ctx: &mut Ctx) {
         let last = &self.blocks.last().header;
         let is_stranded = (!self.restart.is_done() || self.catch_up.is_copying())
-            && self.restart.opened_at + STRANDED_AFTER <= ctx.instant()
+            && self.restart.stranded_at <= ctx.instant()
             && self.holds_the_rings_key(ctx)
             && !self.epoch_chain.has_lost(last.epoch, last.height);
         if std::mem::replace(&mut self.restart.is_stranded, is_stranded) != is_stranded {
@@ -414,12 +414,6 @@ impl Replica {
         let start = recovery.map(|it| it.last_header());
         self.blocks.height() >= height
             || start.is_some_and(|it| it.height >= height && self.blocks.holds(&it.hash()))
-    }
-
-    /// Rule F9: for how many seconds we have not heard from each other member.
-    pub fn silences(&self, ctx: &Ctx) -> Vec<(ServerId, u64)> {
-        let heard = |member| self.pacemaker.peers().last_heard(member).unwrap_or(self.restart.opened_at);
-        self.others().map(|member| (member, ctx.instant().since(heard(member)).as_secs())).collect()
     }
 
     /// Whether enough members have answered our SYNC.

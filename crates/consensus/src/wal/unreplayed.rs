@@ -54,6 +54,10 @@ impl Unreplayed {
         }
     }
 
+    pub fn has_certified(&self, ring: RingId) -> bool {
+        self.0.get(&ring).is_some_and(|blocks| blocks.values().any(|it| it.certificate.is_some()))
+    }
+
     /// Pins the blocks' content, as a replay would have.
     pub fn pins(&self) -> impl Iterator<Item = Action> {
         self.0.iter().flat_map(|(ring, blocks)| {

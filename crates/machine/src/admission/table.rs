@@ -123,7 +123,6 @@ fn to_consensus(message: &ToConsensus) -> Row {
         ToConsensus::Offer { .. }
         | ToConsensus::Await { .. }
         | ToConsensus::GetStatus(_)
-        | ToConsensus::GetSilences(..)
         | ToConsensus::GetMoreStatus(..) => from(Client, SMALL),
         ToConsensus::GetLayout { .. } | ToConsensus::Seen(_) => from(Client, SMALL).causes(AN_OPERATION),
         ToConsensus::AdminOrder(..) => from(Client, LARGE).causes(A_PAGE),

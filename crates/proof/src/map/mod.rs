@@ -63,6 +63,20 @@ impl Map {
         self.root.hash
     }
 
+    /// Every node in order, but for those that cannot be read and all below them.
+    pub(crate) fn readable_nodes(&self) -> impl Iterator<Item = Arc<Node>> {
+        let mut links = vec![self.root.clone()];
+        std::iter::from_fn(move || {
+            loop {
+                let Link { hash, held } = links.pop()?;
+                if let Some(node) = held.or_else(|| self.nodes.node(&hash).ok()) {
+                    links.extend((0..node.len()).rev().filter_map(|index| node.link(index)));
+                    return Some(node);
+                }
+            }
+        })
+    }
+
     pub(crate) fn reader(&self) -> Reader<&dyn NodeSource> {
         Reader::new(self.root.clone(), &*self.nodes)
     }

@@ -122,7 +122,7 @@ impl Node {
     }
 
     #[inline]
-    pub(super) fn key(&self, index: usize) -> &[u8] {
+    pub(crate) fn key(&self, index: usize) -> &[u8] {
         key_and_value(self.entry(index)).0
     }
 

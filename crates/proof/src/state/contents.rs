@@ -38,6 +38,18 @@ pub fn contents_of(node: &Node) -> Contents {
     (0..node.len()).filter_map(content).map(|content| (project, content)).collect()
 }
 
+fn files_in(node: &Node) -> Versions {
+    let Some(project) = project_of(node.section()) else { return Vec::new() };
+    if [Part::Files, Part::Deleted].iter().all(|part| node.section() != section(project, *part)) {
+        return Vec::new();
+    }
+    let file = |index| {
+        let path = str::from_utf8(node.key(index)).ok()?;
+        Some((Key::new(project, path), borsh::from_slice(node.value(index)).ok()?))
+    };
+    (0..node.len()).filter_map(file).collect()
+}
+
 impl State {
     /// The content of every kept version in the range, in pieces that take about `limit` steps each. A piece may be
     /// empty and not the last.
@@ -87,6 +99,11 @@ impl State {
             })
         });
         pieces.flatten()
+    }
+
+    /// The latest version of each file in the range, deleted or not. A damaged node costs only the files below it.
+    pub fn readable_files(&self, range: &KeyRange) -> impl Iterator<Item = (Key, Version)> {
+        self.0.readable_nodes().flat_map(|node| files_in(&node)).filter(|(key, _)| range.contains(key))
     }
 
     /// Visits the latest version of each file in the range that has changed since an ancestor of this state, and of some

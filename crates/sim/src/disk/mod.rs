@@ -372,7 +372,6 @@ impl SimulatedDisk {
             Damage::Index => {
                 contents.nodes.clear();
                 contents.checkpoints.clear();
-                contents.fallbacks.clear();
                 let lost = Some(Leases::default().with(Lease::Firm(Kept::LOST_LEASE)));
                 contents
                     .chunks

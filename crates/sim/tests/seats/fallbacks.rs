@@ -2,7 +2,8 @@
 //! were erased.
 
 use keel_proof::{Condition, Op, ServerId, Setting, VersionNumber};
-use keel_sim::{Ask, Sim};
+use keel_sim::{Ask, Node, Sim};
+use keel_wire::Message;
 
 use crate::{LARGE, cluster, save, secs, servers};
 
@@ -131,21 +132,27 @@ fn a_survivor_that_took_a_state_without_its_content_before_the_recovery_keeps_it
     assert!(keep_the_first_version(&mut sim, &[SURVIVOR]));
 }
 
-/// No state is copied, and no ring is recovered.
-#[test]
-fn members_that_all_lose_a_versions_bytes_keep_the_one_before_it_when_that_expires() {
-    let mut sim = with_a_first_version([]);
+/// Every server loses its bytes, just after `meanwhile`.
+fn lose_a_second_version(sim: &mut Sim, meanwhile: impl FnOnce(&mut Sim)) {
     let bytes = vec![7; 100];
     let chunk =
         keel_proof::content::ChunkId { project: sim.projects[0], hash: keel_proof::Hash::of_bytes(&bytes) };
     sim.call(1, Ask::Save(sim.file("file"), bytes.into(), Condition::Always));
     sim.run_for(secs(60));
+    meanwhile(sim);
     for server in sim.shape.servers() {
         sim.kill(server);
         sim.drop_chunk(server, chunk);
     }
     sim.shape.servers().into_iter().for_each(|server| sim.start(server));
     sim.run_for(secs(20));
+}
+
+/// No state is copied, and no ring is recovered.
+#[test]
+fn members_that_all_lose_a_versions_bytes_keep_the_one_before_it_when_that_expires() {
+    let mut sim = with_a_first_version([]);
+    lose_a_second_version(&mut sim, |_| {});
     expire(&mut sim);
     assert!(keep_the_first_version(&mut sim, &servers(0..4)));
 }
@@ -174,4 +181,54 @@ fn an_erased_version_is_not_kept_whether_it_was_erased_before_the_loss_or_after(
     assert!(after.has_fallback(SURVIVOR, &after.file("file"), FIRST));
     erase(&mut after);
     assert!(!keep_the_first_version(&mut after, &[SURVIVOR]));
+}
+
+/// The survivor runs throughout and takes every block, but none of the second version's chunks.
+#[test]
+fn a_member_that_follows_by_blocks_keeps_a_version_that_expires_before_the_next_has_reached_it() {
+    let mut sim = with_a_first_version([]);
+    expire(&mut sim);
+    sim.run_for(secs(800));
+    sim.lose(|_, to, message| to == Node::Server(SURVIVOR) && matches!(message, Message::Chunks(_)));
+    save(&mut sim, 1, LARGE);
+    assert!(keep_the_first_version(&mut sim, &[SURVIVOR]));
+    sim.reconnect();
+    assert!(!keep_the_first_version(&mut sim, &[SURVIVOR]));
+}
+
+#[test]
+fn a_version_that_was_erased_before_it_was_due_is_not_kept_however_long_the_member_was_away() {
+    for later_saves in [1, 2] {
+        let mut sim = with_a_first_version(1..4);
+        administer(&mut sim, "", Op::Configure(vec![Setting::KeepSeconds(Some(1000))]));
+        sim.run_for(secs(3));
+        sim.kill(SURVIVOR);
+        sim.run_for(secs(1000));
+        (0..later_saves).for_each(|nth| _ = save(&mut sim, 1, LARGE + nth));
+        administer(&mut sim, "file", Op::Erase(FIRST));
+        sim.run_for(secs(100));
+        lose_the_others(&mut sim);
+        assert!(!keep_the_first_version(&mut sim, &[SURVIVOR]));
+    }
+}
+
+// Known issue FS15a.
+#[test]
+#[should_panic(expected = "the last bytes are freed")]
+fn members_that_all_lose_a_versions_bytes_keep_the_one_before_it_that_has_just_expired() {
+    let mut sim = with_a_first_version([]);
+    lose_a_second_version(&mut sim, expire);
+    assert!(keep_the_first_version(&mut sim, &servers(0..4)), "the last bytes are freed");
+}
+
+// Known issue FU3a.
+#[test]
+#[should_panic(expected = "the erased version stays")]
+fn a_version_that_was_erased_is_not_kept_though_it_would_have_expired_since() {
+    let mut sim = with_a_lagging_survivor(|sim| {
+        administer(sim, "file", Op::Erase(FIRST));
+        expire(sim);
+    });
+    lose_the_others(&mut sim);
+    assert!(!keep_the_first_version(&mut sim, &[SURVIVOR]), "the erased version stays");
 }

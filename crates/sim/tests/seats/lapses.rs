@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_proof::limits::SOUND_FOR;
 use keel_proof::{Outcome, ServerId, SiteId};
-use keel_sim::{Detail, Shape, Sim, key};
+use keel_sim::{Detail, Node, Shape, Sim, key};
 
 use crate::{JOB, begin_save, save, secs, servers};
 
@@ -67,13 +67,24 @@ fn members_that_stop_together_for_a_minute_need_all_the_others_and_no_operator()
 }
 
 #[test]
-fn a_recovery_waits_only_for_a_quorum_and_only_for_what_is_left_of_its_minute() {
-    for (lost, silence) in [(servers(2..4), secs(0)), (servers(1..4), SOUND_FOR)] {
-        let mut sim = cluster();
-        lost.iter().for_each(|server| sim.kill(*server));
-        sim.run_for(silence);
-        assert!(recover(&mut sim, &lost) < SOUND_FOR * 2 / 3, "{lost:?}");
-    }
+fn a_recovery_waits_only_for_a_quorum() {
+    let (mut sim, lost) = (cluster(), servers(2..4));
+    lost.iter().for_each(|server| sim.kill(*server));
+    assert!(recover(&mut sim, &lost) < SOUND_FOR * 2 / 3);
+}
+
+#[test]
+fn a_quorum_that_was_cut_off_for_long_and_stopped_just_before_the_recovery_confirms_nothing() {
+    let (mut sim, lost) = (cluster(), servers(1..4));
+    sim.isolate(&Vec::from_iter(lost.iter().copied().map(Node::Server)));
+    sim.run_for(SOUND_FOR + secs(5));
+    lost.iter().for_each(|server| sim.kill(*server));
+    sim.reconnect();
+    recover(&mut sim, &lost);
+    sim.shape.primaries().into_iter().for_each(|server| sim.kill(server));
+    lost.iter().for_each(|server| sim.start(*server));
+    sim.run_for(secs(15));
+    assert!(!confirms_a_save(&mut sim));
 }
 
 #[test]

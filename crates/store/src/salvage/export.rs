@@ -66,10 +66,7 @@ impl<'a> Export<'a> {
         counts: &mut Counts,
     ) -> io::Result<()> {
         let mut older = Vec::new();
-        for (key, version) in state.all_versions(range).flatten() {
-            if state.latest(&key).ok().flatten().is_none_or(|latest| latest.number != version.number) {
-                continue;
-            }
+        for (key, version) in state.readable_files(range) {
             if self.wanted == Wanted::All && version.content.is_some() {
                 if self.write("latest", state, &key, &version)? {
                     counts.latest += 1;

@@ -70,15 +70,19 @@ impl Remains {
         let mut troubles = Troubles::default();
         let server = owners_of(data, "server").map_err(at)?.pop().and_then(|it| it.parse().ok());
         let logged = troubles.past(&data.join("log"), read_log(data, server));
-        let (mut checkpoints, fallbacks) = troubles.past(&data.join("index"), read_index(data, scratch));
+        let (mut checkpoints, mut fallbacks) = troubles.past(&data.join("index"), read_index(data, scratch));
+        fallbacks.extend(troubles.past(data, crate::fallbacks::copied_in(data)));
+        fallbacks.sort_by_cached_key(Fallback::id);
+        fallbacks.dedup_by_key(|it| it.id());
         let stored = CheckpointFile::new(data, Device::default()).read();
         checkpoints.extend(troubles.past(data, stored).unwrap_or_default().checkpoints);
 
         let mut folders = troubles.past(data, content_folders::recorded(data));
-        folders.extend_from_slice(content);
-        for folder in folders.iter().filter(|it| !it.join("packs").is_dir()) {
+        let expected = if content.is_empty() { &folders } else { content };
+        for folder in expected.iter().filter(|it| !it.join("packs").is_dir()) {
             troubles.0.push(format!("the content folder {} has no packs", folder.display()));
         }
+        folders.extend_from_slice(content);
         let packs =
             folders.iter().map(|it| it.join("packs")).chain(["packs", "cache"].map(|it| data.join(it)));
         let chunks = find_chunks(packs, &mut troubles);
@@ -118,11 +122,15 @@ impl Troubles {
 
 /// A secondary has none.
 fn read_log(data: &Path, server: Option<PublicKey>) -> io::Result<log::Contents> {
-    let Some(server) = server.filter(|_| data.join("log").is_dir()) else {
+    if !data.join("log").is_dir() && !data.join("checkpoints").exists() {
         return Ok(log::Contents::default());
-    };
-    let found = log::scan(&log::Folder::existing(data.join("log"), server))?;
-    found.map(|found| found.contents).map_err(io::Error::other)
+    }
+    let server = server.ok_or_else(|| io::Error::other("no file `server-KEY` says whose it is"))?;
+    let found = log::scan(&log::Folder::existing(data.join("log"), server))?.map_err(io::Error::other)?;
+    if found.contents.records.is_empty() {
+        return Err(io::Error::other("it is empty"));
+    }
+    Ok(found.contents)
 }
 
 fn read_index(data: &Path, scratch: &Path) -> io::Result<(BTreeMap<RingId, Checkpoint>, Vec<Fallback>)> {

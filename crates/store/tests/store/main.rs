@@ -316,6 +316,27 @@ fn a_ruined_index_is_rebuilt_from_the_packs_past_any_damage() {
 }
 
 #[test]
+fn a_lost_index_gets_back_the_fallbacks_of_the_last_checkpoint() {
+    let server = used_primary();
+    let running = server.start();
+    let state = running.recovered.snapshots[0].state.clone();
+    let [kept, dropped] = [1, 2].map(|number| {
+        let version = state.latest(&key(number)).unwrap().unwrap();
+        let bytes = keel_proof::encode(&(key(number), &version, version.time, true));
+        borsh::from_slice::<keel_machine::Fallback>(&bytes).unwrap()
+    });
+    for fallback in [&kept, &dropped] {
+        running.store.write(Part::Consensus, Write::KeepFallback(fallback.clone().into()));
+    }
+    running.checkpoint(server.certify(6, &state));
+    running.store.write(Part::Consensus, Write::DropFallback(dropped.id()));
+    running.checkpoint(server.certify(7, &state));
+    drop((state, running));
+    fs::remove_dir_all(server.path("index")).unwrap();
+    assert_eq!(server.start().store.disk().fallbacks_after(None, 9), Some(vec![kept]));
+}
+
+#[test]
 fn damage_to_any_one_file_does_not_stop_a_start() {
     let files = files_in(used_primary().folder.path()).len();
     for (nth, offset) in (0..files).flat_map(|nth| [(nth, 0), (nth, 40)]) {

@@ -75,7 +75,6 @@ fn to_ring(pins: &mut Pins) {
         },
         ToConsensus::GetLayout { tag: TAG, known: HASH, nth: 1 },
         ToConsensus::Seen(certificate()),
-        ToConsensus::GetSilences(TAG, RING),
     ]);
     pins.variants([Cursor::EpochChange(EPOCH, RING), Cursor::Seat(RING)]);
     pins.variants([
@@ -233,7 +232,6 @@ fn replies(pins: &mut Pins) {
         )),
         Reply::Layout(Some(keel_proof::LayoutProof { epoch_changes: epoch_changes(), pages: Vec::new() })),
         Reply::KeptOrders(vec![proven_order().order]),
-        Reply::Silences(vec![(SERVER, 1)]),
         Reply::Unconfirmed { answer: answer(), freshness: freshness() },
     ]);
     pins.variants([

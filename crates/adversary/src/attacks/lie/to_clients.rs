@@ -86,7 +86,6 @@ pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply
             | Reply::Kept(_)
             | Reply::Layout(_)
             | Reply::KeptOrders(_)
-            | Reply::Silences(_)
             | Reply::Crowded(_),
             _,
         ) => {}

@@ -18,7 +18,7 @@ use keel_proof::{
     Administrators, Command, Directory, Document, Hash, LayoutProof, Order, Rotations, SecretKey, Verifier,
 };
 
-use super::signer_files::SignerFiles;
+use super::signer_files::{SignerFiles, is_recovery};
 use super::signing::Signing;
 use super::words;
 use crate::commands::files;
@@ -89,7 +89,7 @@ pub fn keygen(args: &Keygen) -> Result<()> {
 pub fn sign(args: &Sign, signing: &Signing) -> Result<()> {
     let profile = Profile::open(Profile::usual_place()?)?;
     let (directory, keys) = (profile.directory(), keys_of(&profile, &signing.keys)?);
-    let Orders { mut orders, grounds } = files::read(&args.file)?;
+    let Orders { mut orders, mut grounds } = files::read(&args.file)?;
     let lost = super::server_names::servers(directory, &args.lost)?;
     let signer_files = SignerFiles::new(&profile, &signing.keys);
     for order in &orders {
@@ -112,6 +112,10 @@ pub fn sign(args: &Sign, signing: &Signing) -> Result<()> {
     // This machine may not know of the latest administrators, so it signs with every key that it is given.
     orders.iter_mut().for_each(|order| add_signatures(order, &keys));
     signer_files.keep(&[grounds.rotations(), &orders].concat())?;
+    if orders.iter().any(is_recovery) {
+        let kept = signer_files.read()?.into_iter();
+        grounds.add_revocations(kept.filter(|it| it.cluster == directory.cluster).collect());
+    }
     files::write(&args.file, &Orders { orders, grounds }.to_text())?;
     say!("Signed. Pass {} to the next administrator, or back to whoever is waiting.", args.file.display());
     Ok(())
@@ -210,6 +214,7 @@ impl Keyring {
                 && !self.are_outlived(kept)
                 && !is_spent(kept)
         };
+        self.keep_revocations_in(&file)?;
         let read = || files::read(&file).ok().map(|Orders { orders, .. }| orders);
         let mut orders = read().filter(|kept| is_reusable(kept)).unwrap_or(orders);
         let digests: Vec<_> = orders.iter().map(Order::digest).collect();
@@ -253,10 +258,20 @@ impl Keyring {
             orders = signed().unwrap_or(orders);
         }
         self.signer_files.keep(&orders)?;
+        self.keep_revocations_in(&file)?;
         if orders.iter().any(|order| matches!(order.command, Command::Recover { .. })) {
             files::write(&used, &name(&orders))?;
         }
         Ok(orders)
+    }
+
+    /// Rule O5: keeps the revocations that other signers have passed back in this file, if they have enough signatures.
+    fn keep_revocations_in(&self, file: &Path) -> Result<()> {
+        let Ok(Orders { grounds, .. }) = files::read(file) else { return Ok(()) };
+        let rotations = Rotations::new(&self.directory, grounds.rotations());
+        let signed =
+            grounds.revocations().iter().filter(|it| it.appointed().is_none() && rotations.is_signed(it));
+        self.signer_files.keep(&Vec::from_iter(signed.cloned()))
     }
 
     /// Whether the order changes an address, and a server's record has been written since its date. The catalog may
@@ -272,13 +287,10 @@ impl Keyring {
 
     /// Whether a ring takes one of these orders for expired, because its clocks have been ahead since (rule H5).
     fn are_outlived(&self, orders: &[Order]) -> bool {
-        // No ring executes a recovery's orders, so no ring's time matters to them.
-        let is_executed = |order: &&Order| {
-            !matches!(order.command, Command::Fence { .. } | Command::Reserve(_) | Command::Recover { .. })
-        };
         let operator = Operator::remote(self.user.clone());
         let survey = std::cell::LazyCell::new(|| wait_for(operator.survey()));
-        orders.iter().filter(is_executed).any(|order| survey.has_outlived(order, keel_net::now()))
+        // No ring executes a recovery's orders, so no ring's time matters to them.
+        orders.iter().filter(|it| !is_recovery(it)).any(|order| survey.has_outlived(order, keel_net::now()))
     }
 
     /// Asks the servers for what the other administrators need in order to check these orders.

@@ -27,7 +27,7 @@ pub struct Args {
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
     pass_over: Vec<RingId>,
     /// The missing servers' machines have been powered off or rebooted. Without this, a recovery that gives up a quorum waits
-    /// until that has been silent for a minute.
+    /// for a minute.
     #[arg(long)]
     powered_off: bool,
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keel_proof::{KeyRange, ProjectId};
+use keel_proof::{Key, KeyRange, ProjectId};
 use keel_server::{Counts, Export, Folder, Salvage, SalvagedState, Wanted};
 
 use super::evidence::trusted_directory;
@@ -45,6 +45,11 @@ pub fn run(args: &Args) -> Result<()> {
     for ring in &salvage.stateless {
         note!("keel: no state of ring {ring} in this folder can be proved and read");
     }
+    let gaps = gaps(&salvage, &ranges);
+    for KeyRange { start, end } in &gaps {
+        let end = if end.project == start.project { address(&salvage, end) } else { "its end".into() };
+        note!("keel: this folder lacks the part of a project from {} to {end}", address(&salvage, start));
+    }
     let Counts { latest, older, lacking } =
         export(args, &salvage, &ranges).with_context(|| format!("cannot write to {}", args.to.display()))?;
     say!(
@@ -55,9 +60,12 @@ pub fn run(args: &Args) -> Result<()> {
         lacking == 0,
         "the latest versions of {lacking} files have no bytes in this folder; try another server's"
     );
+    ensure!(!salvage.states.is_empty(), "this folder has no state with a project; try another server's");
+    // Whatever cannot be read may have had a later state.
+    let is_sound = salvage.remains.troubles.is_empty() && salvage.stateless.is_empty();
     ensure!(
-        salvage.stateless.is_empty() && salvage.states.iter().all(|it| it.is_whole),
-        "some rings' files may be missing; try another server's folder"
+        is_sound && gaps.is_empty() && salvage.states.iter().all(|it| it.is_whole && !it.is_superseded),
+        "some files or saves may be missing; try another server's folder"
     );
     Ok(())
 }
@@ -98,6 +106,32 @@ fn wanted_ranges(args: &Args, salvage: &Salvage) -> Result<Option<Vec<KeyRange>>
         ));
     }
     Ok(Some(ranges))
+}
+
+/// The parts of the exported projects that no state covers. A server may have only some of a split project's rings.
+fn gaps(salvage: &Salvage, ranges: &Option<Vec<KeyRange>>) -> Vec<KeyRange> {
+    let mut gaps = match ranges {
+        Some(ranges) => ranges.clone(),
+        None => salvage.states.iter().map(|it| it.range.whole_projects()).collect(),
+    };
+    for found in &salvage.states {
+        gaps = gaps.iter().flat_map(|gap| outside(gap, &found.range)).collect();
+    }
+    gaps.sort_by(|one, other| one.start.cmp(&other.start));
+    gaps.dedup();
+    gaps
+}
+
+/// What is left of `whole` below `part`, and above it.
+fn outside(whole: &KeyRange, part: &KeyRange) -> impl Iterator<Item = KeyRange> + use<> {
+    let below = KeyRange { start: whole.start.clone(), end: part.start.clone() };
+    let above = KeyRange { start: part.end.clone(), end: whole.end.clone() };
+    below.overlap(whole).into_iter().chain(above.overlap(whole))
+}
+
+fn address(salvage: &Salvage, Key { project, path }: &Key) -> String {
+    let name = salvage.names.get(project).cloned().unwrap_or_else(|| project.to_string());
+    format!("{:?}", format!("{name}/{path}"))
 }
 
 fn export(args: &Args, salvage: &Salvage, ranges: &Option<Vec<KeyRange>>) -> Result<Counts> {

@@ -58,10 +58,8 @@ impl SignerFiles {
         {
             return Ok(Some(Objection::Retired(date(change.planned))));
         }
-        let is_recovery =
-            matches!(order.command, Command::Fence { .. } | Command::Reserve(_) | Command::Recover { .. });
         let mut changes = kept.iter().filter(|it| it.cluster == order.cluster && it.appointed().is_some());
-        let unfinished = changes.rfind(|it| is_recovery && it.appointment == order.appointment);
+        let unfinished = changes.rfind(|it| is_recovery(order) && it.appointment == order.appointment);
         Ok(unfinished.map(|change| Objection::PerhapsRetired(date(change.planned))))
     }
 }
@@ -74,6 +72,10 @@ fn add(file: &KeptFile, orders: &[Order]) -> Result<()> {
         new.retain(|it| !kept.contains(it));
     }
     new.into_iter().try_for_each(|order| file.append(order)).with_context(failed)
+}
+
+pub fn is_recovery(order: &Order) -> bool {
+    matches!(order.command, Command::Fence { .. } | Command::Reserve(_) | Command::Recover { .. })
 }
 
 fn changes_administrators(order: &Order) -> bool {
