@@ -1,5 +1,6 @@
 """BLAKE3 and the verification of Ed25519, so that the verifier needs only Python. They are slow, and handle no secret."""
 
+import functools
 import hashlib
 import struct
 
@@ -89,6 +90,8 @@ def has_small_order(point):
     return x == 0 and y == z
 
 
+# Each order carries the changes of administrators before it, so a long chain repeats its signatures.
+@functools.cache
 def is_signed(key, message, signature):
     public, commitment, s = decode_point(key), decode_point(signature[:32]), int.from_bytes(signature[32:], "little")
     if not public or not commitment or s >= ORDER:

@@ -14,7 +14,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 | GW, WB, PY | the gateways, the web site, and Python |
 | XC, PB, PC, RV | across the parts |
 | CI | the project's own checks |
-| F and a letter | new fixes |
+| F or N, and a letter | new fixes and new rules |
+| PU, LS, RC, SC | other systems' reports, the study of losses, a checked record, and large states |
 | WN, JA | the manual's warnings, and what this journal admitted |
 
 ## Open
