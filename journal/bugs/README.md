@@ -20,30 +20,24 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 
 ## Open
 
-- [CL2a](CL2a.md): until whoever saw a lost change speaks, others act as if it never was
-- [CL10](CL10.md): enabling S3's versioning hides a project's history
+- [CL12c](CL12c.md): a confirmation by an owner who missed the lost entries forks the keyring
 - [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
 - [CL46](CL46.md): while a split project's first ring is down, a mount of another ring's folder can rename nothing
 - [CL60](CL60.md): a sync from Keel conflicts with itself when it replaces hard links of one file
-- [CL63](CL63.md): `rclone --s3-version-at` gives older bytes for the time of an erased version
+- [CL63a](CL63a.md): `rclone --s3-version-at` gives older bytes for a time that a recovery lost
 - [CO38](CO38.md): small files drive a primary with a very small disk to 0 bytes
 - [CO42](CO42.md): `ok-to-stop` counts a member whose every second sync is slow
 - [FC12](FC12.md): an upload makes another program's `open` fail
-- [FC37](FC37.md): a sync does not narrow a colleague's folder, and the next upload opens it again in Keel
-- [FC39](FC39.md): `diff` hides the top folder's permissions, which `publish` then changes
 - [FE2a](FE2a.md): after a rename elsewhere in the mount, a new folder's rename needs twice its size in quota
 - [FG4](FG4.md): S3 tools do not remove a folder that was saved under umask 027
 - [FG10](FG10.md): `keel run` swallowed a signal that was sent by the program's path, and doubles some others
-- [FM8](FM8.md): a reader's `flock` failed in a read-only mount, and without a quorum
 - [FM9](FM9.md): one file that the quota refuses stops renames in the whole mount
 - [FM23](FM23.md): sites that take turns through a pipe get a conflict's copy at each turn
 - [FR23](FR23.md): `recover` fails for a loss of bytes that its plan announced
-- [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
+- [FS15a](FS15a.md): members that lose a version's bytes free the one before, if it has just expired
+- [FU3a](FU3a.md): an erased version stays on a member, if it would have expired meanwhile
 - [G4b](G4b.md): an overload of minutes takes about a minute to clear
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
-- [GW10a](GW10a.md): a key that looks like a `NextMarker` is taken for one
-- [JA3](JA3.md): in a reconciliation, a stolen ring can ask for anyone's revocation
-- [JA5](JA5.md): a change of rights that only the first ring has lost stays in the others
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
 - [K26](K26.md): a member that copies slowly collects nothing
@@ -63,18 +57,26 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [KD7a](KD7a.md): content that travels with a read or an update can still be repeated on a slow link
 - [KH20d](KH20d.md): an owner with many keys can put off their removal from a split project's later rings
 - [KH21](KH21.md): a retried `DeleteBucket` removed a project that had been made since
-- [KR62](KR62.md): a fresh read times out while rule R2 holds its ring for another
 - [KR63](KR63.md): a server kept its copy of a ring that it had left
 - [KR86](KR86.md): deleted names fill a quota
-- [OP19a](OP19a.md): a quorum that a recovery gave up confirms saves when it comes back
-- [OP22b](OP22b.md): a restore undoes a revocation if every record of it is restored too
-- [OP44b](OP44b.md): retired keys and one liar can have a sound catalog fenced
-- [OP49](OP49.md): the name of a snapshot that 00a1d654 took is used again after a restore
+- [ND4](ND4.md): a file that the quota refused stays refused after it is made small
+- [ND5](ND5.md): a watch commits a marker before an unwatched output, whose mode was set afterwards
+- [NO1](NO1.md): sites that were given up confirm saves again, on their own secondaries' word
+- [NO4a](NO4a.md): a restore undoes a revocation whose last signature no signer of the recovery saw
+- [NO8](NO8.md): a file that was moved to another project gets no fallback
+- [NR7a](NR7a.md): some of an owner's reads change no key after a revocation
+- [NR8](NR8.md): at a site that is cut off, someone else's project makes a member's list fail
+- [OP38b](OP38b.md): an earlier release's recovery key is an owner until an owner's first command
+- [OP38c](OP38c.md): Python is not told that its save has removed the last recovery key
 - [OP53a](OP53a.md): a ring that kept a lost `rotate` takes no order under its repetition
-- [OP55](OP55.md): a user who saw only the first of two lost `rotate`s is shut out of the catalog
-- [OP58](OP58.md): a member that kept a lost `rotate` never votes again
 - [OP61](OP61.md): a `rotate` leaves a server that was added in an outage unable to start
-- [TR5a](TR5a.md): the proof that a stranger has no right shows her some members
+- [PU5a](PU5a.md): an S3 tool's own pattern passes over a link to a folder
+- [PU7](PU7.md): a lock on a shared log fails for good once another mount has written it
+- [PU10](PU10.md): DuckDB cannot write partitions to a new `keel://` folder
+- [PU13](PU13.md): tools stop in a mount for want of a named pipe or a hard link
+- [PU16](PU16.md): abandoned S3 uploads fill a quota, and are shown as files
+- [SC1](SC1.md): a member that refills one ring is accused in its others
+- [SC2](SC2.md): a member that was away copies the state again and again
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
 
 ## Fixed, no bug, or a limit
@@ -111,6 +113,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CI3](CI3.md): a save that fitted failed while an owner set a split project's quota again and again
 - [CL1](CL1.md): after a `reset`, `keel watch` printed a cursor that was past the files that followed it
 - [CL2](CL2.md): after a recovery, a snapshot's address gave other files
+- [CL2a](CL2a.md): until whoever saw a lost change speaks, others act as if it never was
 - [CL3](CL3.md): a read at a time whose saves a recovery had dropped gave other files
 - [CL3a](CL3a.md): a read at a time that an earlier release's recovery had dropped gave other files
 - [CL4](CL4.md): after a recovery, `sync` undid a dropped `chmod`
@@ -119,6 +122,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL7](CL7.md): `fs.rm` of a pattern ignored `maxdepth`
 - [CL8](CL8.md): with a leading slash, `fs.mv` saved under wrong names
 - [CL9](CL9.md): a mapper and a cache took an outage for a missing file
+- [CL10](CL10.md): enabling S3's versioning hid a project's history
 - [CL11](CL11.md): a failed transaction saves what `pipe` wrote
 - [CL12](CL12.md): a change of key that the first ring lost made another ring's files undecryptable
 - [CL12a](CL12a.md): after a recovery had dropped an `unshare`, members saved under the old key
@@ -176,6 +180,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL59](CL59.md): `cp` garbled a name that is not UTF-8, so one file replaced another
 - [CL61](CL61.md): `cp -r` within Keel took away a folder's mode 700
 - [CL62](CL62.md): `rclone purge` succeeded, and left an object live with a snapshot's old bytes
+- [CL63](CL63.md): `rclone --s3-version-at` gave older bytes for the time of an erased version
 - [CL64](CL64.md): without `-r`, `restore` and `rm` of a folder succeeded and touched no file
 - [CL65](CL65.md): `diff` hid a folder's permissions, which `publish` then changed
 - [CL66](CL66.md): in a shared folder, `sync` reported a `chmod` that had failed
@@ -277,7 +282,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FC34](FC34.md): in a user namespace, a download could not replace a file whose ACL named an unmapped user
 - [FC35](FC35.md): `sync` gave a file the name of a folder that `--exclude` named
 - [FC36](FC36.md): relabelling a folder undid a racing change of its permissions
+- [FC37](FC37.md): a sync did not narrow a colleague's folder, and the next upload opened it again in Keel
 - [FC38](FC38.md): a sync that only narrowed a colleague's file changed its group and dropped its ACL
+- [FC39](FC39.md): `diff` hid the top folder's permissions, which `publish` then changed
 - [FC40](FC40.md): below a setgid folder, `diff` listed every subfolder of a fresh download
 - [FC41](FC41.md): in a user namespace, an ordinary default ACL still stopped a download
 - [FC42](FC42.md): `sync` exited with 0 without saving a folder's new permissions
@@ -312,6 +319,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FM5](FM5.md): a kill during the rename of a new folder published a part of it
 - [FM6](FM6.md): renaming a new folder needed twice its size in quota
 - [FM7](FM7.md): two processes in one mount waited for each other for good
+- [FM8](FM8.md): a reader's `flock` failed in a read-only mount, and without a quorum
 - [FM10](FM10.md): two sites held one file's lock after a rename of its folder
 - [FM10a](FM10a.md): a lock and another site's rename of that file both succeeded
 - [FM11](FM11.md): `(flock 9; ...) 9> lock` made `sync` fail
@@ -396,6 +404,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FR12](FR12.md): private versions with the same bytes overwrote each other when they were set aside
 - [FR13](FR13.md): a dropped private project's saves opened only in the profile that made them
 - [FR14](FR14.md): at the limit of rotations, an administrator's key could never be revoked
+- [FR14a](FR14a.md): at the limit of rotations, a revoked key still counted towards orders
 - [FR15](FR15.md): a removed server that was named as stolen got its seats back
 - [FR16](FR16.md): a retired key kept its power if the first recovery seated a new server
 - [FR17](FR17.md): repeating a lost `rotate` shut out everyone who knew of it
@@ -417,6 +426,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
 - [FS13](FS13.md): `ok-to-stop` counted a member whose disk was so slow that the ring then stalled
 - [FS14](FS14.md): a small disk that small files had filled stayed full after they were deleted
+- [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
 - [FT1](FT1.md): `fs.put(".", folder)` saved one folder deeper
 - [FT2](FT2.md): a file that was committed in a transaction made it discard the others
 - [FT3](FT3.md): a sound worker failed its parent
@@ -432,6 +442,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FT13](FT13.md): an export dropped the ACL of the file that it replaced
 - [FU1](FU1.md): `recover` left out a second administrator's lost order for a group
 - [FU2](FU2.md): after a restore, a renamed folder crowded out an edited file's only bytes
+- [FU3](FU3.md): after a restore, an erased file was back as a plain file
 - [FU4](FU4.md): content flooded a slow link, so a member that its ring needed never voted
 - [G1](G1.md): a stranger who sent 20 kB a second stopped the replacement of dead servers
 - [G1a](G1a.md): beside a stranger's flood, an enrolled user can wait among the strangers
@@ -462,6 +473,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [GW8](GW8.md): a folder's page on the web site showed half of a publication
 - [GW9](GW9.md): the site's Restore gave a file a folder's name
 - [GW10](GW10.md): a key that equalled a `NextMarker` was listed twice in a snapshot
+- [GW10a](GW10a.md): a key that looked like a `NextMarker` was taken for one
 - [I1](I1.md): a user who was removed and revoked came back with a spare invitation
 - [I2](I2.md): whoever invited a user could give her a key that he held too
 - [I3](I3.md): a retired administrator came back with an order that he had kept
@@ -474,6 +486,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [J1](J1.md): a save was refused with "the project is being removed" after an abandoned removal
 - [JA1](JA1.md): a primary whose disk hung stopped answering reads too
 - [JA2](JA2.md): `ok-to-stop` counted a member that had just been cut off
+- [JA3](JA3.md): in a reconciliation, a stolen ring can ask for anyone's revocation
+- [JA5](JA5.md): a change of rights that only the first ring has lost stays in the others
 - [JA6](JA6.md): a program that has a file open loses what it writes after a sync has replaced that file
 - [JA7](JA7.md): a first sync overwrites newer permissions
 - [JA8](JA8.md): a watch deleted a moved file that it could not save
@@ -703,6 +717,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [KQ14](KQ14.md): a change of a group that meets a change of administrators ends as a conflict
 - [KQ15](KQ15.md): a follower that knew of a later epoch than its parent's push accused that parent
 - [KR51](KR51.md): another user's link led out of a mount, if its way changed while it was followed
+- [KR62](KR62.md): a fresh read times out while rule R2 holds its ring for another
 - [KR97](KR97.md): a member was said to have lost content that its full disk had declined
 - [KR98](KR98.md): a site that crashes just after a save cannot serve that user without a quorum
 - [KR100](KR100.md): a paused machine stopped background work for twice as long
@@ -735,6 +750,30 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [MT24](MT24.md): a mount that ran through a recovery kept a folder's lost mode
 - [MT24a](MT24a.md): after a recovery, the mounted folder itself kept a lost mode
 - [MT25](MT25.md): `rm -r` and `sync` succeeded for a folder that stayed
+- [NC5](NC5.md): Python's patterns passed over a link that cannot be followed
+- [NC6](NC6.md): S3's listing of versions was empty behind a link
+- [NC11](NC11.md): `rclone move` onto links deleted the only copy
+- [NC11a](NC11a.md): `rclone move --size-only` onto links deleted the only copy
+- [ND1](ND1.md): a sync put an old log beside a database that it left alone
+- [ND2](ND2.md): a watch committed a marker before its output, if the job's log was closed last
+- [ND3](ND3.md): a watch downloaded a marker before its output, whose mode was set afterwards
+- [ND6](ND6.md): in a mount, a marker overtook its output while another thread started child processes
+- [ND8](ND8.md): a watch sent a marker 5 s before an output that was made with `O_TMPFILE`
+- [ND9](ND9.md): a sync replaced a database beside an old log that was excluded
+- [NO2](NO2.md): `salvage` exported a part of a split project, and exited with 0
+- [NO3](NO3.md): `recover` skipped its minute if the quorum had been cut off before it was stopped
+- [NO4](NO4.md): a signer who had kept a revocation signed the recovery that undid it
+- [NO5](NO5.md): one damaged node made `salvage` leave out every later file
+- [NO6](NO6.md): `salvage` exited with 0 when damage had cost it confirmed saves
+- [NO7](NO7.md): a version that was erased long before it was due was kept
+- [NR1](NR1.md): a removed recovery key took over an unconfirmed project
+- [NR2](NR2.md): a confirmation did not show who was in a group
+- [NR3](NR3.md): an owner's `ls` forked the keyring of an unconfirmed project
+- [NR4](NR4.md): `accept-loss` repeated no lowered right in a private project
+- [NR5](NR5.md): after a lost handover, nobody could confirm a private project
+- [NR6](NR6.md): a confirmation ended a recovery key in silence
+- [NR7](NR7.md): a promoted owner's commands changed no key after a revocation
+- [NR9](NR9.md): a lost `unshare` stayed lost in a project that the recovery left removed
 - [OP1](OP1.md): a server whose address was changed as the manual said never came back
 - [OP2](OP2.md): `ok-to-stop` counted a member whose disk was full
 - [OP3](OP3.md): `keel status` said "saving" of a ring whose disks were full
@@ -759,10 +798,12 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP17](OP17.md): a recovery turned `private-by-default` off
 - [OP18](OP18.md): wiping servers in turn, as `ok-to-stop` and `/health` allowed, lost files
 - [OP19](OP19.md): servers that returned after a recovery ran a second history for good
+- [OP19a](OP19a.md): a quorum that a recovery gave up confirmed saves when it came back
 - [OP20](OP20.md): `remove` said to wipe the only copies of dropped saves
 - [OP21](OP21.md): after the upgrade, a dropped number replaced or erased another user's version
 - [OP22](OP22.md): a restore gave a revoked key its rights back
 - [OP22a](OP22a.md): a restore brought back a dismissed manager, and a used invitation
+- [OP22b](OP22b.md): a restore undoes a revocation if every record of it is restored too
 - [OP23](OP23.md): saves were set aside without their labels, and private ones could not be opened
 - [OP24](OP24.md): a file's last copy in a secondary was called lost, and then evicted
 - [OP25](OP25.md): `admin group --dismiss` with a mistyped group said "Done"
@@ -771,13 +812,16 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP28](OP28.md): a recovery from a secondary's state dropped the backups' version of a file
 - [OP28a](OP28a.md): after a restore, a file's only version with bytes expired
 - [OP29](OP29.md): `recover` denied a loss while its survivors were still fetching content
+- [OP30](OP30.md): a backup that was copied file by file restored nothing
 - [OP32](OP32.md): `admin revoke` locked a private project for good, though no key was lost
 - [OP33](OP33.md): a project that an S3 tool had removed was lost with its owner's key
 - [OP34](OP34.md): profiles that knew of a removal could neither recover nor reach the removed servers' backups
+- [OP34a](OP34a.md): a ring whose only backups were on removed servers could not be recovered
 - [OP35](OP35.md): a revoked administrator's key still gave orders
 - [OP36](OP36.md): balancing gave seats to the new server of a site that `--except` named
 - [OP37](OP37.md): no alert paged for a ring with one member down and one full
 - [OP38](OP38.md): a revoked user came back as an owner, with her recovery key
+- [OP38a](OP38a.md): a revoked user's recovery key kept an owner's right
 - [OP39](OP39.md): naming a manager refilled a group's allowance of invitations
 - [OP40](OP40.md): a restore revived an invitation that `revoke` had withdrawn
 - [OP41](OP41.md): the `drain` that `recover` advised could never succeed
@@ -786,18 +830,22 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP43a](OP43a.md): an earlier loss excused a later recovery's missing content
 - [OP44](OP44.md): a restore gave retired administrators their power back, and shut out everyone who knew better
 - [OP44a](OP44a.md): a secondary that knew of a lost `rotate` never followed a ring again
+- [OP44b](OP44b.md): retired keys and one liar can have a sound catalog fenced
 - [OP45](OP45.md): a restored cluster could not be recovered if addresses had changed since its backups
 - [OP46](OP46.md): after a restore, a ring that had moved a seat since the backups could not be recovered
 - [OP47](OP47.md): after a restore dropped an open file's version, reading it and unmounting seemed to hang
 - [OP48](OP48.md): a restore put a removed member back in her group
 - [OP48a](OP48a.md): a restore undid an `unshare` that the web site or the library had made
+- [OP49](OP49.md): the name of a snapshot that 00a1d654 took is used again after a restore
 - [OP50](OP50.md): a revoked key took office through an open nomination
 - [OP51](OP51.md): a dismissed manager's invitations were listed as open
 - [OP52](OP52.md): `recover` seated a server of a second `add`, and did not list it
 - [OP53](OP53.md): a ring that kept a lost `rotate` never again took a revocation
 - [OP54](OP54.md): under a repeated `rotate`, `add` succeeded and was forgotten
+- [OP55](OP55.md): a user who saw only the first of two lost `rotate`s is shut out of the catalog
 - [OP56](OP56.md): one ring that was down made `accept-loss` skip every lost `unshare`
 - [OP57](OP57.md): a second new site was refused while the catalog was down
+- [OP58](OP58.md): a member that kept a lost `rotate` never votes again
 - [OP59](OP59.md): `recover` took working rings back to the history of a lost `rotate`
 - [OP60](OP60.md): after a restore at new addresses, `recover` fenced the rings and stalled
 - [PB1](PB1.md): a folder's time did not move with a colleague's new file
@@ -816,9 +864,20 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PC13](PC13.md): just after a split, `project rm` said that an empty project still had files
 - [PC14](PC14.md): after many changes of administrators, `rotate` failed half way and no server could be replaced
 - [PC15](PC15.md): three deletes of a watch waited for each other
+- [PU1](PU1.md): another mount saw a job's marker before the output that was closed first
+- [PU2](PU2.md): after `gzip` in a mount, Keel deleted the source before it had the result
+- [PU3](PU3.md): a watch delivered an instrument's "done" file before its data
+- [PU4](PU4.md): a synced SQLite database came back with 10 of its 210 rows, and `verify` agreed
+- [PU5](PU5.md): a data set in which one file was a link read back with half of its rows
+- [PU6](PU6.md): a request with its bucket in the host name acted on another project
+- [PU8](PU8.md): on a shared FUSE disk, `sync` unlinked a file that another machine was writing
+- [PU9](PU9.md): Amazon's CRT client could not download an empty object
+- [PU11](PU11.md): two mounts that made one file with the same bytes got a conflict
+- [PU12](PU12.md): a label with an accent was garbled through S3, and broke boto3's copy
 - [PU14](PU14.md): an unexpanded `~` made a folder of that name
 - [PU15](PU15.md): a time with no offset was read as UTC
 - [PU17](PU17.md): `admin init` took slips in the cluster's file
+- [PU18](PU18.md): `blockcache::keel://` raised `AttributeError`
 - [PY1](PY1.md): closing a compressed file hid a failed save
 - [PY2](PY2.md): a writer whose program failed saved part of its file
 - [PY3](PY3.md): after Ctrl-C, `fs.rm` went on in the background
@@ -826,6 +885,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PY5](PY5.md): `fs.mv` of a name with brackets moved another file
 - [PY6](PY6.md): `fs.rm("x/")` deleted the file `x`
 - [PY7](PY7.md): `fs.get` wrote outside its folder
+- [RC1](RC1.md): a follower that copied a state across a change of leader set its whole cache aside
+- [RC2](RC2.md): a folder that a member was killed in stayed `.unfinished` for good
 - [RT3](RT3.md): the site saved a new file whose path had `..` in it
 - [RT4](RT4.md): `mv` of a list moved a folder into itself
 - [RT5](RT5.md): `get` could write two names to one file, or replace a file with unsynced bytes
@@ -857,6 +918,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TR3](TR3.md): with `project restore --as`, a name changed hands unnoticed
 - [TR4](TR4.md): an edited certificate proved a version that the named project never had
 - [TR5](TR5.md): a certificate gave away other files' labels and hashes
+- [TR5a](TR5a.md): the proof that a stranger has no right showed her some members
 - [TR6](TR6.md): while the catalog was down, a name read and deleted another project's files
 - [TR7](TR7.md): a backup of the only owner's key could not open a private project under its new name
 - [TR8](TR8.md): `group remove` said "no longer in", and the member kept her rights
@@ -866,6 +928,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [WB2](WB2.md): the web site could not show a snapshot without a quorum
 - [WB3](WB3.md): Delete on a stale page deleted a file of another project of that name
 - [WB4](WB4.md): ten small wrong answers of the web site
+- [WB5](WB5.md): the site replaced a colleague's new version after a question that did not name her
+- [WB6](WB6.md): Delete this folder deleted a version that was saved after the folder was shown
+- [WB7](WB7.md): Share lowered a right with no question
 - [WN1](WN1.md): an editor's save replaced a version that the mount had never opened
 - [WN1a](WN1a.md): an editor that had only written a file replaced a colleague's later version
 - [WN2](WN2.md): the next sync made the deletes that a watch had held back
