@@ -17,3 +17,20 @@ And `build.rs` watched Git's log, so every commit compiled `cli` and its 20,700 
 | a quick `release`, and a new profile for benchmarks | Not done. Every script that times `target/release` would silently time a slower build. Only `cli` now has 16 units there, and the README's first command no longer uses that profile. |
 
 The check compares `cargo tree` of each crate with the workspace's, so it needs no hakari.
+
+## A build from nothing
+
+This is `cargo run -- demo -- keel cat keel://demo/hello.txt` with no `target`, on an idle machine of 32 cores, three times each, in turn. The aim of two minutes is missed.
+
+| | seconds | processor seconds |
+|---|---|---|
+| 569b872d | 157, 140, 144 | 2,404, 2,112, 2,166 |
+| 12,000 more lines, and 17 crates of macros unoptimised | 153, 156, 146 | 2,170, 2,134, 2,011 |
+
+On a busy machine each optimised macro had taken half a minute, ahead of all that uses it, so we expected a gain from `opt-level = 0` for those. None showed, and it is taken out again.
+The whole gain for the README's first command is from leaving `--release` out. Half the cores idle on average. The longest chain seen was `s3s`, `keel-s3` and `keel-cli`, so look there next.
+
+## The check
+
+Under a load of 100 to 200, all 3,037 tests passed in 1,253 s. The 772 tests with clusters were 14,300 s of the sum, and each reserves one or two cores. So only sharing or shrinking clusters can reach 600 s, and that is not begun.
+One test took 709 s, nearly all in the Python verifier, which checked the same signatures for each order. With a cache it takes 152 s. `target/nextest/default/times.xml` has each test's time.
