@@ -81,6 +81,12 @@ pub enum Error {
     Refused(Refusal),
     #[error("conflict: the latest version is {latest}{}", if *live { "" } else { ", and the file is absent" })]
     Conflict { latest: VersionNumber, live: bool },
+    /// The update would have given a file and a folder one name. A folder's path ends in a slash.
+    #[error(
+        "the {} keel://{project}/{obstacle} is in the way, and a file and a folder cannot share a name",
+        if obstacle.ends_with('/') { "folder" } else { "file" }
+    )]
+    InTheWay { project: String, obstacle: String },
     #[error("there is another project named {0:?} already")]
     NameTaken(String),
     #[error(
@@ -225,6 +231,7 @@ impl Error {
             | Self::NoRing
             | Self::Refused(Refusal::NoProject | Refusal::NoUpload | Refusal::NoSnapshot) => Class::NotFound,
             Self::Conflict { .. }
+            | Self::InTheWay { .. }
             | Self::NameTaken(_)
             | Self::IncompleteSnapshot
             | Self::Refused(
@@ -233,6 +240,9 @@ impl Error {
                 | Refusal::Cancelled
                 | Refusal::SpansRings
                 | Refusal::Overtaken
+                | Refusal::Guard
+                | Refusal::Clash(_)
+                | Refusal::Uncleared(_)
                 | Refusal::InSnapshot
                 | Refusal::HasSnapshots
                 | Refusal::SnapshotNameUsed

@@ -24,6 +24,7 @@ impl Rules {
                 | Op::Share { .. }
                 | Op::Stage(_)
                 | Op::Publish(_)
+                | Op::ClearName(_)
         );
         if is_cheap
             && let Ok(key) = self.readmit(entry, request.expires)

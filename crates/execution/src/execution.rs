@@ -248,12 +248,15 @@ impl Execution {
     pub(crate) fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {
         self.request = Some(id);
         require(!self.rules.postpones(&request.op), Refusal::Provisional)?;
-        if let Op::After(after) = &request.op {
+        if let Op::After(after) = request.op.unprovided() {
             // Rule X6.
             require(self.state.outcome(&after.earlier)?.is_some_and(Outcome::is_applied), Refusal::Early)?;
         }
+        if let Op::Provided(provided) = &request.op {
+            self.check_guards(request, provided)?;
+        }
         match request.op.plain() {
-            Op::Extending(_) | Op::After(_) => return Err(Refusal::Invalid.into()),
+            Op::Extending(_) | Op::After(_) | Op::Provided(_) => return Err(Refusal::Invalid.into()),
             Op::Save { condition, content, metadata } => {
                 self.authorize_write(request)?;
                 return self.write(id, request, Write::save(*condition, *content, metadata));
@@ -265,6 +268,7 @@ impl Execution {
             Op::Move(moves) => return self.move_files(id, request, moves),
             Op::Call(call) => return self.call(id, request, call),
             Op::Guarded(guarded) => return self.guarded(id, request, guarded),
+            Op::ClearName(_) => self.clear_name(id, request)?,
             Op::Share { grants } => self.share(request, grants)?,
             Op::AppendToKeyring { position, entry, grants } => {
                 self.append_to_keyring(request, *position, entry, grants)?

@@ -15,12 +15,7 @@ impl Execution {
         let upload = completes.map(|upload| self.own_upload(request, upload)).transpose()?;
         let previous = self.state.latest(key)?;
         let (latest, live) = (number_of(previous.as_ref()), is_live(previous.as_ref()));
-        let holds = match condition {
-            Condition::Always => true,
-            Condition::Absent => !live,
-            Condition::Version(expected) => latest == expected,
-        };
-        if !holds {
+        if !holds(condition, previous.as_ref()) {
             return Ok(conflict_with(previous.as_ref()));
         }
         if content.is_none() && !live && !even_if_absent {
@@ -69,6 +64,14 @@ impl Execution {
 /// The version's number, or 0 for a file that never existed.
 pub(crate) fn number_of(version: Option<&Version>) -> VersionNumber {
     version.map_or(VersionNumber(0), |version| version.number)
+}
+
+pub(crate) fn holds(condition: Condition, latest: Option<&Version>) -> bool {
+    match condition {
+        Condition::Always => true,
+        Condition::Absent => !is_live(latest),
+        Condition::Version(expected) => number_of(latest) == expected,
+    }
 }
 
 pub(crate) fn conflict_with(latest: Option<&Version>) -> Outcome {

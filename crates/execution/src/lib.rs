@@ -36,6 +36,7 @@ mod overlaps;
 mod pins;
 mod project_changes;
 mod proven_order;
+mod provided;
 mod publications;
 mod reconcile;
 mod recount;

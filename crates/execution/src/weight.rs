@@ -6,7 +6,8 @@
 
 use keel_proof::call::{Action, Call};
 use keel_proof::limits::METADATA_BYTES;
-use keel_proof::{Entry, Op};
+use keel_proof::provided::folder_names;
+use keel_proof::{Entry, Op, Request};
 
 use crate::admit::encoded_size;
 
@@ -28,6 +29,15 @@ const LABEL_WEIGHT_IN_A_BATCH: usize = 128;
 
 /// The weight of looking up a call's token, and of recording it at a random place in the map.
 const TOKEN_WEIGHT: usize = ENTRY_WEIGHT / 2;
+
+/// The weight of a guard, which is a lookup at a random place in the map.
+const GUARD_WEIGHT: usize = ENTRY_WEIGHT / 2;
+
+/// The weight of looking for a file that has a new folder's name. It is near the place of the save.
+const FOLDER_WEIGHT: usize = 256;
+
+/// So many of a path's folders are part of [`ENTRY_WEIGHT`], since few saves make more than one.
+const USUAL_FOLDERS: usize = 8;
 
 /// The weight of each byte of an operation whose work grows with its size. Such an operation has a key to grant, a
 /// record to publish or a signature to check for every few dozen bytes. A `Share` of 1,900 keys takes as long as
@@ -57,11 +67,12 @@ fn weight_with(entry: &Entry, per_label: usize) -> usize {
         _ => WEIGHT_PER_BYTE,
     };
     let content = request.inline_content().map_or(0, |content| content.size as usize);
-    let moved = if let Op::Move(moves) = &request.op { moves.len() } else { 0 };
-    let published = if let Op::Publish(publish) = &request.op { publish.changes as usize } else { 0 };
+    let moved = if let Op::Move(moves) = request.op.plain() { moves.len() } else { 0 };
+    let published = if let Op::Publish(publish) = request.op.plain() { publish.changes as usize } else { 0 };
     let call = if let Op::Call(call) = request.op.plain() { weight_of_call(call) } else { 0 };
     ENTRY_WEIGHT
         + call
+        + weight_of_guards(request)
         + moved * MOVE_WEIGHT
         + published.min(PUBLISHED_SAVES) * ENTRY_WEIGHT
         + content
@@ -73,8 +84,14 @@ fn weight_with(entry: &Entry, per_label: usize) -> usize {
 /// The [`weight`], with every change of a publication counted. It decides which thread executes the entry.
 pub fn weight_of_execution(entry: &Entry) -> usize {
     let published =
-        if let Op::Publish(publish) = &entry.signed.request.op { publish.changes as usize } else { 0 };
+        if let Op::Publish(publish) = entry.signed.request.op.plain() { publish.changes as usize } else { 0 };
     weight(entry) + published.saturating_sub(PUBLISHED_SAVES) * ENTRY_WEIGHT
+}
+
+fn weight_of_guards(request: &Request) -> usize {
+    let Op::Provided(provided) = &request.op else { return 0 };
+    let folders = request.made_paths().flat_map(|path| folder_names(path).skip(USUAL_FOLDERS));
+    provided.guards.len() * GUARD_WEIGHT + folders.count() * FOLDER_WEIGHT
 }
 
 /// What a call costs beyond a save.

@@ -160,7 +160,7 @@ impl Pass {
                 self.needed.insert(&ChunkId { project: request.key.project, hash: content.root });
             }
             self.count_if_behind(snapshot, request);
-            if let Op::Move(moves) = &request.op {
+            if let Op::Move(moves) = request.op.plain() {
                 self.note_moves(snapshot, request, || Ok(moves.iter().map(|it| it.content)));
             } else if let Op::Call(call) = request.op.unguarded().plain()
                 && let call::Action::RollBack { to, .. } = call.action

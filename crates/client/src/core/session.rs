@@ -174,8 +174,13 @@ impl Session {
     /// A new request for the same update as `refused`. Its nonce comes from the refused request's id, so every call
     /// gives the same successor.
     pub(crate) fn successor(&self, refused: &SignedUpdate) -> SignedUpdate {
+        self.successor_as(refused, refused.request().op.clone())
+    }
+
+    /// ⚠ `op` must follow from the refused request and its outcome alone, or the request could have two successors.
+    pub(crate) fn successor_as(&self, refused: &SignedUpdate, op: Op) -> SignedUpdate {
         let nonce = u64::from_le_bytes(std::array::from_fn(|index| refused.key.id.0.0[index]));
-        let request = Request { nonce, ..refused.request().clone() };
+        let request = Request { nonce, op, ..refused.request().clone() };
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));
         let (bytes, receipts) = (refused.shared.bytes.clone(), refused.shared.receipts.lock().clone());
         let (receipts, upload_began) = (Mutex::new(receipts), Mutex::new(refused.upload_began()));

@@ -340,6 +340,7 @@ impl Client {
         User {
             start: None,
             mode: None,
+            names: keel_proof::provided::Names::Any,
             opened: None,
             is_relaying: false,
             may_expose: Arc::default(),

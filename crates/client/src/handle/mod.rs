@@ -37,6 +37,7 @@ mod save_proof;
 mod settings;
 mod snapshots;
 mod start;
+mod tree;
 mod turns;
 mod updates;
 mod upkeep;
@@ -48,6 +49,7 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use keel_net::Endpoint;
+use keel_proof::provided::Names;
 use keel_proof::snapshot::At;
 use keel_proof::{
     Committee, Directory, Key, Outcome, ProjectId, PublicKey, Refusal, RequestId, RingId, SecretKey,
@@ -126,6 +128,8 @@ pub struct User {
     private: Arc<PrivateProjects>,
     start: Option<Arc<start::Start>>,
     mode: Option<Arc<Mode>>,
+    /// See [`Self::keeping_a_tree`].
+    names: Names,
     /// See [`Self::by_name`].
     opened: Option<Arc<(ProjectId, Arc<str>)>>,
     /// Set while one transfer downloads bytes and uploads them again.
@@ -195,6 +199,7 @@ impl Client {
             private: Arc::default(),
             start: None,
             mode: None,
+            names: Names::Any,
             opened: None,
             is_relaying: false,
             may_expose: Arc::default(),

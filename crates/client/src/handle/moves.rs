@@ -3,14 +3,15 @@
 use futures_util::future::try_join_all;
 use keel_proof::content::Content;
 use keel_proof::limits::{ENTRY_BYTES, MOVED_FILES, PATH_BYTES};
+use keel_proof::provided::Guard;
 use keel_proof::{Hash, Key, Move, Op, Outcome, ProjectId, RingId, encode};
 
 use super::{Client, User};
 
 use crate::{Certified, Error, Kind, Pick, Recency};
 
-/// The bytes of moves in one request. The rest is room for the request's own key, author and signature.
-const MOVE_BYTES: usize = ENTRY_BYTES - 2 * PATH_BYTES;
+/// The bytes of moves in one request. The rest is room for the request's own key, author and signature, and for three guards.
+const MOVE_BYTES: usize = ENTRY_BYTES - 5 * PATH_BYTES;
 
 impl Client {
     /// The ring that holds this key, as far as this client knows. A fresh read of the key brings that up to date.
@@ -27,6 +28,16 @@ impl User {
         project: ProjectId,
         moves: Vec<(Move, Kind)>,
     ) -> Result<Certified<Outcome>, Error> {
+        self.move_provided(project, moves, Vec::new()).await
+    }
+
+    /// As [`Self::move_files`], if these guards hold.
+    pub async fn move_provided(
+        &self,
+        project: ProjectId,
+        moves: Vec<(Move, Kind)>,
+        guards: Vec<Guard>,
+    ) -> Result<Certified<Outcome>, Error> {
         let prepare = |(mut next, kind)| async move {
             if kind == Kind::Link {
                 self.label_before_move(project, &mut next).await?;
@@ -35,7 +46,7 @@ impl User {
         };
         let moves = try_join_all(moves.into_iter().map(prepare)).await?;
         let key = Key::new(project, moves.first().map_or("", |first| &first.to));
-        self.submit(&self.prepare(key, Op::Move(moves))?).await
+        self.submit(&self.prepare(key, Op::Move(moves).provided(guards))?).await
     }
 
     /// Replaces the move's content with its stored form, which is all that the ring knows of a private file, and

@@ -290,13 +290,13 @@ fn first_key<T>(part: &Certified<T>, project: ProjectId) -> Key {
 
 /// The largest share that a ring with a given ledger can need for this request.
 fn share_for(request: &Request) -> impl Fn(&Ledger) -> u64 {
-    let bytes = match &request.op {
+    let bytes = match request.op.plain() {
         Op::Move(moves) => moves.iter().map(|moved| moved.content.size).fold(0, u64::saturating_add),
         _ => request.content().map_or(0, |content| content.size),
     };
     let name_and_version =
         |path: &str, metadata| records::of_entry(path.len()) + records::of_entry(path.len() + metadata);
-    let names = match &request.op {
+    let names = match request.op.plain() {
         Op::Move(moves) => moves.iter().map(|moved| name_and_version(&moved.to, METADATA_BYTES)).sum(),
         _ => name_and_version(&request.key.path, request.metadata().map_or(0, records::metadata_bytes)),
     };

@@ -104,12 +104,11 @@ impl User {
         self.sign(key, op, Blob::default())
     }
 
-    /// Submits a signed update. It may be called again for the same request, which then gets its first outcome.
-    ///
-    /// If the project is frozen for a removal, the removal is cancelled. If the ring's share of a quota is full, room
-    /// is brought from the project's other rings. The refused request's successor is then submitted. A request has only
-    /// one successor, so the update still applies at most once.
-    pub async fn submit(&self, signed_update: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
+    /// The part of [`Self::submit`] that thaws a project and brings room.
+    pub(super) async fn submit_with_room(
+        &self,
+        signed_update: &SignedUpdate,
+    ) -> Result<Certified<Outcome>, Error> {
         let (mut signed_update, mut thawed, mut has_room) = (signed_update.clone(), Ok(()), Ok(true));
         let project = signed_update.request().key.project;
         for successor in 1..=SUCCESSORS {
@@ -169,13 +168,14 @@ impl User {
         if is_first_try && matches!(outcome.value, Outcome::Conflict { .. }) {
             return Err(Error::Expired);
         }
-        // That refusal says nothing of the project's quota. Its author would have brought room, and tried again.
-        if is_share_full(&outcome, key.project) { Err(Error::Expired) } else { Ok(outcome) }
+        // These refusals say nothing of the project. The author would have cleared the name or brought room, and tried again.
+        let is_uncleared = matches!(outcome.value, Outcome::Refused(Refusal::Uncleared(_)));
+        if is_uncleared || is_share_full(&outcome, key.project) { Err(Error::Expired) } else { Ok(outcome) }
     }
 
     pub(super) fn sign(&self, key: Key, op: Op, bytes: Blob) -> Result<SignedUpdate, Error> {
         let op = match self.mode.as_deref() {
-            None => op,
+            None => self.with_own_names(&key, op),
             Some(Mode::Earlier(..)) => return Err(Error::ReadOnly),
             Some(Mode::Staging(publication)) => super::publication::staged(*publication, op)?,
         };

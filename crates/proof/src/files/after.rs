@@ -41,9 +41,12 @@ impl Op {
         }
     }
 
-    /// The operation, without the request that it follows.
+    /// The operation, without its guards, and without the request that it follows.
     pub fn unordered(&self) -> &Self {
-        if let Self::After(after) = self { &after.op } else { self }
+        match self.unprovided() {
+            Self::After(after) => &after.op,
+            op => op,
+        }
     }
 }
 

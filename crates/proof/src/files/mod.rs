@@ -10,6 +10,7 @@ pub(crate) mod ledger;
 pub(crate) mod moves;
 pub mod overlap;
 pub mod propagation;
+pub mod provided;
 pub mod publication;
 pub(crate) mod query;
 pub mod records;

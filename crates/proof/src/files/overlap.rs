@@ -42,7 +42,7 @@ impl Op {
         Self::Extending(Box::new(Extending { start, op: self }))
     }
 
-    /// The operation, without the request that it follows, and without its proof of a common start.
+    /// The operation, without its guards, the request that it follows, and its proof of a common start.
     pub fn plain(&self) -> &Self {
         match self.unordered() {
             Self::Extending(extending) => &extending.op,

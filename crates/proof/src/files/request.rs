@@ -20,6 +20,7 @@ use crate::guard::Guarded;
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::overlap::Extending;
 use crate::propagation::ProjectChange;
+use crate::provided::{Clash, Provided, Stamp};
 use crate::publication::{Publish, Stage};
 use crate::records::metadata_bytes;
 use crate::removal::{FreezeProof, History, Settlement};
@@ -211,6 +212,9 @@ pub enum Op {
     },
     /// Carries the administrators' order that confirms the members of the ring's plain projects. Anyone may submit it.
     ConfirmPlainProjects(Box<ProvenOrder>),
+    Provided(Box<Provided>),
+    /// A writer has this ring check that nothing in it clashes with a path of another ring. It changes no file (rule X9).
+    ClearName(String),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -346,6 +350,12 @@ pub enum Refusal {
          private file, until one of its owners runs `keel project confirm` for it"
     )]
     Unconfirmed,
+    #[error("another path has changed, on which the update rests; try again")]
+    Guard,
+    #[error("a file and a folder cannot share a name")]
+    Clash(Clash),
+    #[error("another of the project's rings holds part of that name, and has not cleared it; try again")]
+    Uncleared(Stamp),
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.
@@ -401,6 +411,7 @@ impl Op {
             | Self::KeepName(..)
             | Self::VouchForLoss(..) => Ruleset::THIRD..=Ruleset::NEWEST,
             Self::After(_) | Self::Recover { .. } => Ruleset::FOURTH..=Ruleset::NEWEST,
+            Self::Provided(_) | Self::ClearName(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             Self::ConfirmMembers { .. } | Self::ConfirmPlainProjects(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
@@ -480,7 +491,13 @@ impl Request {
         if self.key.path.len() > PATH_BYTES {
             return Err(Invalid::Malformed("a path may have at most 1024 bytes"));
         }
-        if let Op::Move(moves) = &self.op {
+        if let Op::Provided(provided) = &self.op {
+            provided.check_shape()?;
+        }
+        if matches!(&self.op, Op::ClearName(name) if name.len() > PATH_BYTES) {
+            return Err(Invalid::Malformed("a path may have at most 1024 bytes"));
+        }
+        if let Op::Move(moves) = self.op.plain() {
             Move::check_shape(moves, &self.key.path)?;
         }
         if let Op::TakeSnapshot(take) = &self.op {

@@ -72,6 +72,16 @@ impl Editor {
         first: &[u8],
         past: &[u8],
     ) -> Result<Option<T>, MissingNode> {
+        Ok(self.last_entry_in_range(section, first, past)?.map(|(_, value)| value))
+    }
+
+    /// That key, with its value.
+    pub(crate) fn last_entry_in_range<T: BorshDeserialize>(
+        &self,
+        section: &[u8],
+        first: &[u8],
+        past: &[u8],
+    ) -> Result<Option<(Vec<u8>, T)>, MissingNode> {
         let nodes = &*self.base.nodes;
         let last = match self.sections.reach(section) {
             Reached::Sealed(link) => {
@@ -82,10 +92,10 @@ impl Editor {
             Reached::Child(tree) => tree.last_before(nodes, past)?,
             Reached::Absent | Reached::Value(_) => None,
         };
-        let entry = last.as_deref().map(key_and_value).filter(|(key, _)| *key >= first);
-        entry
-            .map(|(_, value)| borsh::from_slice(value).map_err(|_| MissingNode(self.base.root())))
-            .transpose()
+        let Some((key, value)) = last.as_deref().map(key_and_value).filter(|(key, _)| *key >= first) else {
+            return Ok(None);
+        };
+        Ok(Some((key.to_vec(), borsh::from_slice(value).map_err(|_| MissingNode(self.base.root()))?)))
     }
 
     /// Sets a key's value, and creates the section if necessary. A section's name has 1 to 255 bytes.

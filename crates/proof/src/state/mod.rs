@@ -1,5 +1,6 @@
 //! A ring's state: files, rights and outcomes, in a Merkle map.
 
+mod below;
 mod calls;
 mod changes;
 mod chores;

@@ -16,6 +16,7 @@
 //! | a project's ledger | nothing | `Ledger` |
 //! | a project's ledger | `takeovers` | every `Takeover`, oldest first |
 //! | a project's ledger | `moved` | the time of the last move |
+//! | a project's ledger | `cleared` | the id of the request that last cleared a name |
 //! | a project's ledger | `kept` | nothing; present while a frozen ring has no owner's leave to erase |
 //! | a project's uploads | path, upload id | `Upload` |
 //! | a project's upload parts | path, upload id, part number | a `Version` with the part's number |
@@ -76,6 +77,7 @@ pub(super) const CHORES: &[u8] = &[13];
 
 /// Keys in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";
+pub(super) const CLEARED: &[u8] = b"cleared";
 pub(super) const KEPT: &[u8] = b"kept";
 pub(super) const MOVED: &[u8] = b"moved";
 pub(super) const RIGHTS_CHECKSUM: &[u8] = b"rights";

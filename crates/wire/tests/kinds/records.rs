@@ -6,6 +6,7 @@ use keel_proof::catalog::{Announcement, Invitation, Project, Record, Restoration
 use keel_proof::citation::Citation;
 use keel_proof::group::{Group, Inviter, Membership};
 use keel_proof::propagation::{News, ProjectChange, Watermark};
+use keel_proof::provided::{Guard, Names, Stamp};
 use keel_proof::publication::{Publication, Publish, Stage};
 use keel_proof::reconciliation::{Reconciled, Reconciliation, RegisteredProject, Repair};
 use keel_proof::removal::*;
@@ -132,7 +133,11 @@ fn requests(pins: &mut Pins) {
         Op::Recover { owner: USER, enrolment: Box::new(fact()) },
         Op::ConfirmMembers { eras: vec![("path".into(), keel_proof::Era(3))] },
         Op::ConfirmPlainProjects(proven_order()),
+        Op::Delete { condition: Condition::Always }.provided(vec![Guard::NothingBelow("path".into())]),
+        Op::ClearName("path".into()),
     ]);
+    pins.variants([Guard::Path("path".into(), Condition::Absent), Guard::NothingBelow("path".into())]);
+    pins.variants([Names::Any, Names::Tree, Names::Cleared(Stamp(1))]);
     pins.variants([
         News::Revoked(USER),
         News::Membership(MEMBERSHIP, NUMBER),
@@ -428,6 +433,9 @@ fn state(pins: &mut Pins) {
         Shedding,
         Early,
         Unconfirmed,
+        Refusal::Guard,
+        Clash(keel_proof::provided::Clash { path: 1, name_bytes: 2 }),
+        Uncleared(Stamp(1)),
     ]);
 }
 

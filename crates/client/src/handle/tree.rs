@@ -1,0 +1,124 @@
+//! Keeping a project a tree, in which no file has a folder's name (rules X8 and X9).
+
+use std::collections::BTreeSet;
+
+use futures_util::future::try_join_all;
+use keel_proof::provided::{Names, folder_names};
+use keel_proof::{Key, KeyRange, Op, Outcome, ProjectId, Refusal, Request, Ruleset};
+
+use super::{Client, User};
+use crate::{Certified, Error, SignedUpdate};
+
+/// How often an update's names are cleared, if other clearings keep changing its ring's stamp.
+const CLEARINGS: usize = 8;
+
+impl Client {
+    /// Whether this key's ring checks guards, as far as this client knows. Just after an upgrade it does not yet.
+    pub fn checks_guards(&self, key: &Key) -> bool {
+        self.driver().cluster_view(|cluster_view| {
+            let ring = cluster_view.ring_of(key).ok();
+            ring.is_none_or(|ring| cluster_view.committee(ring).ruleset >= Ruleset::FOURTH)
+        })
+    }
+}
+
+impl User {
+    /// The same user, whose saves, moves and publications fail with [`Error::InTheWay`] where they would give a file and a
+    /// folder one name. S3's calls still may.
+    pub fn keeping_a_tree(self) -> Self {
+        Self { names: Names::Tree, ..self }
+    }
+
+    /// Undoes [`Self::keeping_a_tree`].
+    pub fn with_any_names(self) -> Self {
+        Self { names: Names::Any, ..self }
+    }
+
+    pub(super) fn with_own_names(&self, key: &Key, op: Op) -> Op {
+        let is_checked = self.names != Names::Any && op.makes_paths() && key.project != ProjectId::CATALOG;
+        if is_checked && self.client.checks_guards(key) { op.with_names(self.names) } else { op }
+    }
+
+    /// Submits a signed update. It may be called again for the same request, which then gets its first outcome.
+    ///
+    /// If the project is frozen for a removal, the removal is cancelled. If the ring's share of a quota is full, room
+    /// is brought from the project's other rings. If another ring holds part of a new name, that is cleared there. The refused
+    /// request's successor is then submitted. A request has only one successor, so the update still applies at most once.
+    pub async fn submit(&self, signed_update: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
+        let is_repeat = signed_update.was_sent();
+        let mut update = signed_update.clone();
+        for _ in 0..CLEARINGS {
+            let outcome = self.submit_with_room(&update).await?;
+            let stamp = match outcome.value {
+                Outcome::Refused(Refusal::Uncleared(stamp)) => stamp,
+                _ => return self.unless_in_the_way(update.request(), outcome),
+            };
+            update = self
+                .session
+                .successor_as(&update, update.request().op.clone().with_names(Names::Cleared(stamp)));
+            match Box::pin(self.clear_names(update.request(), &outcome.certificate.header.range)).await {
+                Ok(()) => {}
+                // An earlier call may have cleared them, and sent the successor.
+                Err(_) if is_repeat => return self.recall(&update.request().key, update.ticket()).await,
+                Err(error) => return Err(error),
+            }
+        }
+        Err(Error::Refused(Refusal::Overtaken))
+    }
+
+    /// Clears those parts of the request's names that are outside its ring's range.
+    async fn clear_names(&self, request: &Request, own: &KeyRange) -> Result<(), Error> {
+        let project = request.key.project;
+        let mut names = BTreeSet::new();
+        for path in request.made_paths() {
+            let elsewhere = folder_names(path).filter(|name| !own.contains(&Key::new(project, *name)));
+            names.extend(elsewhere.map(|name| &path[..=name.len()]));
+            if !path.ends_with('/') && !own.has_all_below(&Key::new(project, format!("{path}/"))) {
+                names.insert(path);
+            }
+        }
+        try_join_all(names.into_iter().map(|name| self.clear_name(project, name, own))).await.map(drop)
+    }
+
+    /// A folder is cleared where a file of its name would be, and a file wherever that folder's files would.
+    async fn clear_name(&self, project: ProjectId, name: &str, own: &KeyRange) -> Result<(), Error> {
+        let rivals = match name.strip_suffix('/') {
+            Some(file) => {
+                KeyRange { start: Key::new(project, file), end: Key::new(project, format!("{file}\0")) }
+            }
+            None => KeyRange {
+                start: Key::new(project, format!("{name}/")).max(own.end.clone()),
+                end: Key::new(project, format!("{name}0")),
+            },
+        };
+        // No path is so long.
+        if rivals.start.path.len() > keel_proof::limits::PATH_BYTES {
+            return Ok(());
+        }
+        let outcome = self.submit_across(&rivals, Op::ClearName(name.into())).await;
+        match outcome.map_err(Error::without_ticket)?.saved() {
+            Err(Error::Refused(Refusal::Clash(clash))) => {
+                Err(self.in_the_way(project, clash.obstacle_of(name)))
+            }
+            cleared => cleared.map(drop),
+        }
+    }
+
+    fn unless_in_the_way(
+        &self,
+        request: &Request,
+        outcome: Certified<Outcome>,
+    ) -> Result<Certified<Outcome>, Error> {
+        if let Outcome::Refused(Refusal::Clash(clash)) = outcome.value
+            && let Some(path) = request.made_paths().nth(clash.path.into())
+        {
+            return Err(self.in_the_way(request.key.project, clash.obstacle_of(path)));
+        }
+        Ok(outcome)
+    }
+
+    fn in_the_way(&self, project: ProjectId, obstacle: String) -> Error {
+        let project = self.client.name_of(project).unwrap_or_else(|| project.to_string());
+        Error::InTheWay { project, obstacle }
+    }
+}
