@@ -32,7 +32,7 @@ pub const PAGE_NEWS: usize = 64;
 pub const MOVED_FILES: usize = 256;
 
 /// The guards of one update.
-pub const GUARDS: usize = 8;
+pub const GUARDS: usize = 32;
 
 /// The files that one publication may save or delete. Every project of the ring waits while they are written.
 pub const PUBLISHED_CHANGES: u32 = 21_000;

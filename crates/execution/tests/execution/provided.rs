@@ -92,8 +92,8 @@ fn a_refusal_tells_a_stranger_nothing_and_guards_need_ruleset_3() {
         let entry = old.entry(OWNER, file("a"), op);
         assert!(matches!(old.rejection(entry), Invalid::Malformed(why) if why.contains("no such operation")));
     }
-    let entry = ring.entry(OWNER, file("a"), guarded.provided(vec![Guard::NothingBelow("".into()); 8]));
-    assert!(matches!(ring.rejection(entry), Invalid::Malformed(why) if why.contains("8 guards")));
+    let entry = ring.entry(OWNER, file("a"), guarded.provided(vec![Guard::NothingBelow("".into()); 32]));
+    assert!(matches!(ring.rejection(entry), Invalid::Malformed(why) if why.contains("32 guards")));
 }
 
 #[test]

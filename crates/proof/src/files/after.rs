@@ -7,10 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Op, RequestKey};
 
-/// The first bytes of an encoded [`Op::Save`], [`Op::Delete`] and [`Op::Extending`].
-const CHANGES: [u8; 3] = [0, 1, 47];
+/// The first bytes of an encoded [`Op::Save`], [`Op::Delete`], [`Op::Move`] and [`Op::Extending`].
+const CHANGES: [u8; 4] = [0, 1, 22, 47];
 
-/// A save or a delete that is refused unless the ring has applied an earlier request. So a client can send many in their
+/// A save, a delete or a move that is refused unless the ring has applied an earlier request. So a client can send many in their
 /// order without waiting for each.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct After {
@@ -25,7 +25,7 @@ impl BorshDeserialize for After {
         if !CHANGES.contains(&variant) {
             return Err(io::Error::new(
                 io::ErrorKind::InvalidData,
-                "only a save or a delete follows another",
+                "only a save, a delete or a move follows another",
             ));
         }
         Ok(Self { earlier, op: Op::deserialize_variant(reader, variant)? })
@@ -33,7 +33,7 @@ impl BorshDeserialize for After {
 }
 
 impl Op {
-    /// This save or delete, on the condition that the earlier request has applied, if there is one.
+    /// This change, on the condition that the earlier request has applied, if there is one.
     pub fn after(self, earlier: Option<RequestKey>) -> Self {
         match earlier {
             Some(earlier) => Self::After(Box::new(After { earlier, op: self })),
@@ -57,14 +57,21 @@ mod tests {
     use crate::{Condition, Hash, RequestId, Time};
 
     #[test]
-    fn only_a_save_or_a_delete_is_decoded_inside() {
+    fn only_a_save_a_delete_or_a_move_is_decoded_inside() {
         let content = Content::of_chunk(b"");
         let earlier = Some(RequestKey { expires: Time(1), id: RequestId(Hash::default()) });
         let save = Op::Save { condition: Condition::Always, content, metadata: Default::default() };
         let extending = save.clone().extending(CommonStart { old: content, indexes: Vec::new() });
         let delete = Op::Delete { condition: Condition::Always };
-        let ops = [save.clone(), delete, extending, save.after(earlier), Op::BeginPublication];
+        let ops = [
+            save.clone(),
+            delete,
+            Op::Move(Vec::new()),
+            extending,
+            save.after(earlier),
+            Op::BeginPublication,
+        ];
         let decodes = |op: Op| borsh::from_slice::<Op>(&crate::encode(&op.after(earlier))).is_ok();
-        assert_eq!(ops.map(decodes), [true, true, true, false, false]);
+        assert_eq!(ops.map(decodes), [true, true, true, true, false, false]);
     }
 }

@@ -6,7 +6,7 @@ use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{GUARDS, PATH_BYTES};
-use crate::{Condition, Invalid, Op, Request};
+use crate::{Condition, Invalid, Key, Op, Request};
 
 /// The first bytes of an encoded [`Op::Save`], [`Op::Delete`], [`Op::Move`], [`Op::Publish`], [`Op::Extending`] and
 /// [`Op::After`].
@@ -66,7 +66,7 @@ impl BorshDeserialize for Provided {
 impl Provided {
     pub(crate) fn check_shape(&self) -> Result<(), Invalid> {
         if self.guards.len() > GUARDS || self.guards.iter().any(|guard| guard.path().len() > PATH_BYTES) {
-            return Err(Invalid::Malformed("an update may have 8 guards, with paths of at most 1024 bytes"));
+            return Err(Invalid::Malformed("an update may have 32 guards, with paths of at most 1024 bytes"));
         }
         Ok(())
     }
@@ -118,6 +118,18 @@ impl Op {
         matches!(self.plain(), Self::Save { .. } | Self::Move(_) | Self::Publish(_))
     }
 
+    /// The paths that rule X8 looks at, in a request with this key. For a publication that is its folder, since its author
+    /// has listed the rest.
+    pub fn made_paths<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a str> {
+        let (own, moves) = match self.plain() {
+            Self::Move(moves) => (None, &moves[..]),
+            Self::Save { .. } | Self::Publish(_) => (Some(&key.path), &[][..]),
+            Self::ClearName(name) => (Some(name), &[][..]),
+            _ => (None, &[][..]),
+        };
+        own.into_iter().chain(moves.iter().map(|moved| &moved.to)).map(String::as_str)
+    }
+
     /// The operation, without its guards.
     pub fn unprovided(&self) -> &Self {
         if let Self::Provided(provided) = self { &provided.op } else { self }
@@ -132,15 +144,8 @@ impl Op {
 }
 
 impl Request {
-    /// The paths that rule X8 looks at. For a publication that is its folder, since its author has listed the rest.
     pub fn made_paths(&self) -> impl Iterator<Item = &str> {
-        let (own, moves) = match self.op.plain() {
-            Op::Move(moves) => (None, &moves[..]),
-            Op::Save { .. } | Op::Publish(_) => (Some(&self.key.path), &[][..]),
-            Op::ClearName(name) => (Some(name), &[][..]),
-            _ => (None, &[][..]),
-        };
-        own.into_iter().chain(moves.iter().map(|moved| &moved.to)).map(String::as_str)
+        self.op.made_paths(&self.key)
     }
 }
 
