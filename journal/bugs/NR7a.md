@@ -1,23 +1,24 @@
-# NR7a: some of an owner's reads change no key after a revocation
+# NR7a: some of an owner's reads changed no key after a revocation
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
-A model found it with [NR7](NR7.md). It holds for the first read in a new profile, for a profile that has not accepted the project, and for `--max-stale` and `--newest`.
+A model found it with [NR7](NR7.md). It held for the first read in a new profile, for a profile that had not accepted the project, and for `--max-stale` and `--newest`.
 
 ## Cause
 
-A review goes with the fresh lookup of a name that the profile knows, and signs only on a keyring that it trusts.
+A review went only with the fresh lookup of a known name, and signed only on an accepted keyring.
 
 ## Fix
 
-None. A first lookup could be followed by a review, for one more round trip. A profile that has not accepted the keyring must not sign, and could only warn.
+Every lookup of a private project's name reviews it, at most once in 5 s. The removal needs no acceptance: its entry adds no holder, and she encrypts nothing under its key.
+Servers that hide the keyring's last entries can make her sign a fork. They can do that to an owner who has accepted an earlier entry too, and whoever has seen the true branch refuses the fork.
 
 ## Cost
 
-Other writers go on under a key that the revoked user has.
+A first lookup makes one more read at the user's own site. At a site that is cut off, a lookup waits up to 1 s for it.
 
 ## Tests
 
-`an_owner_whose_profile_is_new_changes_the_key_with_her_first_read`, in `client/tests/core/private_projects.rs`, is expected to fail. It shows only the first case.
+`w26_an_owner_whose_profile_is_new_changes_the_key_with_her_first_read`, in `client/tests/core/private_projects.rs`.

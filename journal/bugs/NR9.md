@@ -16,7 +16,7 @@ A plain project that is restored after its ring has reopened waits for an owner'
 
 ## Cost
 
-After `admin confirm`, that holds for every later restoration in the ring, even of a project that was removed long after the loss. The ring could tell those apart by noting each confirmed project as it closes. That was not built.
+At first that held for every later restoration in the ring: see [NF5](NF5.md).
 
 ## Tests
 

@@ -40,17 +40,27 @@ impl Execution {
         Ok(())
     }
 
-    /// Nobody could correct a project's members while it was closed. So the administrators' confirmation does not cover
-    /// one that is restored after the ring has reopened.
+    /// As a project closes, a confirmation that covers it becomes its own.
+    pub(crate) fn keep_confirmation(&mut self, project: ProjectId) -> Step {
+        if let Some(loss) = self.state.loss()?
+            && self.state.is_confirmed(project)?
+        {
+            self.state.set_confirmed(project, Confirmed::In(loss.era))?;
+        }
+        Ok(())
+    }
+
+    /// Nobody could correct a project's members while it was closed. So one that is restored after the ring has reopened
+    /// needs a confirmation of its own.
     pub(crate) fn doubt_restored_members(&mut self, project: ProjectId) -> Step {
         let Some(loss) = self.state.loss()? else { return Ok(()) };
         if project.is_private() || self.rules.committee.is_provisional {
             return Ok(());
         }
-        if loss.are_plain_confirmed || !self.state.is_confirmed(project)? {
-            self.state.set_confirmed(project, Confirmed::Awaited)?;
+        match self.state.confirmed(project)? {
+            Some(Confirmed::In(era)) if era >= loss.era => Ok(()),
+            _ => Ok(self.state.set_confirmed(project, Confirmed::Awaited)?),
         }
-        Ok(())
     }
 
     /// The first ring's side of an owner's confirmation.

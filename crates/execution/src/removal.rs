@@ -84,6 +84,9 @@ impl Execution {
     /// Hides a project as if it were erased: it has no owner, and nobody has a right. Only its unfinished uploads go,
     /// which nobody could complete or abort.
     fn close_project(&mut self, project: ProjectId, mut ledger: Ledger, closed: Option<Closure>) -> Step {
+        if closed.is_none() {
+            self.keep_confirmation(project)?;
+        }
         // A ring that is closed already may have missed a restoration, whose record names the earlier attempt.
         let owners = closed.and_then(|closed| closed.owners).or(Some(self.owners(project)?));
         self.state.set_closure(project, Closure { attempt: ledger.removal_attempt, owners })?;

@@ -7,7 +7,7 @@ use keel_proof::guard::Moment;
 use keel_proof::{Era, Found, Key, Op, ProjectId, PublicKey, Query, Refusal, Right};
 
 use super::User;
-use super::settings::Grant;
+use super::settings::{Grant, Members};
 use super::snapshots::unless_a_ring_only_differs;
 use crate::{Certified, Error, Identity, IdentityKind, Recency, Role};
 
@@ -18,7 +18,7 @@ const GRANTS_AT_ONCE: usize = 1024;
 #[derive(Clone, Debug)]
 pub struct MemberList {
     project: ProjectId,
-    /// Each has the least right that any of the project's rings gives her.
+    /// Each has the least right that any of the project's rings, or its keyring, gives her.
     pub members: Vec<(Identity, Right)>,
     /// Who is in each of the groups among them.
     pub groups: BTreeMap<PublicKey, Vec<Identity>>,
@@ -70,7 +70,7 @@ impl User {
         let mut next = Some(Key::new(project, ""));
         while let Some(key) = next {
             let here = self.members_at(&key, Recency::Fresh).await?;
-            if here.get(&self.key()) != Some(&Right::Own) {
+            if here.rights.get(&self.key()) != Some(&Right::Own) {
                 return Err(Error::Refused(Refusal::Denied));
             }
             next = here.next_part(project);
@@ -78,7 +78,7 @@ impl User {
             rings.push(here.value);
         }
         eras.dedup_by_key(|(_, era)| *era);
-        let keys = rings.iter().flat_map(BTreeMap::keys).chain(holders.keys()).copied();
+        let keys = rings.iter().flat_map(|ring| ring.rights.keys()).chain(holders.keys()).copied();
         let mut list = MemberList {
             project,
             members: Vec::new(),
@@ -88,7 +88,7 @@ impl User {
             eras,
             seen,
         };
-        for who in self.identities(Vec::from_iter(keys)).await.into_values() {
+        for who in self.past_losses().identities(Vec::from_iter(keys)).await.into_values() {
             let role = holders.get(&who.key).map(|holder| holder.role);
             list.add(who, role, &rings);
         }
@@ -161,9 +161,16 @@ impl User {
 }
 
 impl MemberList {
-    fn add(&mut self, who: Identity, role: Option<Role>, rings: &[BTreeMap<PublicKey, Right>]) {
-        let rights = Vec::from_iter(rings.iter().map(|ring| ring.get(&who.key).copied()));
-        let least = if who.is_revoked() { None } else { rights.iter().copied().min().flatten() };
+    fn add(&mut self, who: Identity, role: Option<Role>, rings: &[Members]) {
+        let rights = Vec::from_iter(rings.iter().map(|ring| ring.rights.get(&who.key).copied()));
+        // ⚠ The catalog may not have answered, so its word alone would not do.
+        let is_revoked = who.is_revoked() || rings.iter().any(|ring| ring.revoked.contains(&who.key));
+        let least = match (rights.iter().copied().min().flatten(), role) {
+            _ if is_revoked => None,
+            // A restored entry shows a demotion that the rings have lost, though not whether she may still write.
+            (Some(Right::Own), Some(Role::Member)) => Some(Right::Read),
+            (least, _) => least,
+        };
         if rights.iter().any(|right| *right != least) {
             self.changes.push((who.key, least));
         }

@@ -94,15 +94,13 @@ impl User {
         let meant = || self.client.known_project(name).filter(|known| self.means(name) == Some(known.id));
         if let Some(project) = meant() {
             let key = Key::new(project.id, "");
-            match self.recency_for(&key, recency) {
-                Recency::Fresh => {
-                    tokio::join!(
-                        self.try_to_confirm(&key, name),
-                        Box::pin(self.try_to_review_holders(project.id))
-                    );
+            let check = async {
+                match self.recency_for(&key, recency) {
+                    Recency::Fresh => _ = self.try_to_confirm(&key, name).await,
+                    recency => self.glance_at_name(project.id, name, recency).await,
                 }
-                recency => self.glance_at_name(project.id, name, recency).await,
-            }
+            };
+            tokio::join!(check, Box::pin(self.try_to_review_holders(project.id)));
         }
         let project = match meant() {
             Some(project) => project,
@@ -110,6 +108,8 @@ impl User {
         };
         self.bind(&project)?;
         self.private.found_as.lock().insert(project.id, name.into());
+        // It does nothing if it has just been tried, as it has for a name that was known.
+        Box::pin(self.try_to_review_holders(project.id)).await;
         Ok(project)
     }
 

@@ -23,6 +23,14 @@ const TURN_WAITS: usize = 256;
 
 pub(super) type Grant = (PublicKey, Option<Right>);
 
+/// What one ring has of a project's members.
+#[derive(Default)]
+pub(super) struct Members {
+    pub rights: BTreeMap<PublicKey, Right>,
+    /// Those among them whom the ring knows to be revoked.
+    pub revoked: BTreeSet<PublicKey>,
+}
+
 impl User {
     /// Changes these settings, and leaves the others as they are. Naming the quota of a split project has its rings
     /// counted again, and this waits for that.
@@ -109,7 +117,7 @@ impl User {
         while let Some(key) = next_ring.take() {
             let (here, provenance) = self.members_at(&key, recency).await?.split();
             next_ring = provenance.next_part(project);
-            rings.push(here);
+            rings.push(here.rights);
         }
         Ok(rings)
     }
@@ -124,26 +132,24 @@ impl User {
         &self,
         project: ProjectId,
     ) -> Result<BTreeMap<PublicKey, Right>, Error> {
-        Ok(self.members_at(&Key::new(project, ""), Recency::Fresh).await?.value)
+        Ok(self.members_at(&Key::new(project, ""), Recency::Fresh).await?.value.rights)
     }
 
-    /// The grants in the ring that holds `key`. The evidence is that of the last page.
-    pub(super) async fn members_at(
-        &self,
-        key: &Key,
-        recency: Recency,
-    ) -> Result<Certified<BTreeMap<PublicKey, Right>>, Error> {
-        let (mut from, mut grants) = (PublicKey([0; 32]), BTreeMap::new());
+    /// The members in the ring that holds `key`. The evidence is that of the last page.
+    pub(super) async fn members_at(&self, key: &Key, recency: Recency) -> Result<Certified<Members>, Error> {
+        let mut from = PublicKey([0; 32]);
+        let mut all = Members::default();
         loop {
             let (reading, provenance) =
                 self.ask(key, Query::Members { key: key.clone(), from }, None, recency).await?;
-            let Found::Members { members, next, .. } = reading.found else {
+            let Found::Members { members, revoked, next } = reading.found else {
                 unreachable!("members were looked up")
             };
-            grants.extend(members);
+            all.rights.extend(members);
+            all.revoked.extend(revoked);
             match next {
                 Some(next) => from = next,
-                None => return Ok(provenance.with(grants)),
+                None => return Ok(provenance.with(all)),
             }
         }
     }

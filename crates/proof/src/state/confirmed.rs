@@ -78,6 +78,10 @@ impl Changes {
         is_confirmed(&mut &self.map, project)
     }
 
+    pub fn confirmed(&self, project: ProjectId) -> Result<Option<Confirmed>, MissingNode> {
+        self.map.get(WATERMARKS, &key_of(project))
+    }
+
     pub fn set_confirmed(&mut self, project: ProjectId, confirmed: Confirmed) -> Result<(), MissingNode> {
         self.map.insert(WATERMARKS, &key_of(project), &confirmed)
     }

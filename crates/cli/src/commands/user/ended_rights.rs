@@ -1,11 +1,12 @@
 //! Taking away again the rights that this profile has taken away or lowered, and that a recovery has given back.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use keel_client::{EndedRight, Error, PlaceOfRight, Recency, User};
 use keel_proof::group::Membership;
-use keel_proof::{Key, Op, Outcome, ProjectId, Refusal};
+use keel_proof::{Key, Op, ProjectId, Refusal};
 
 use super::exit::is_unavailable;
 use super::show::printable;
@@ -14,24 +15,40 @@ use crate::commands::files;
 
 /// One that fails holds up no other, and a project or group that is unavailable is waited for only once.
 pub async fn end_again(user_ctx: &UserCtx) -> Result<()> {
-    let (folder, mut result) = (EndedRight::folder_in(user_ctx.profile.folder()), Ok(()));
-    let mut unavailable = Vec::new();
-    for file in folder.try_exists()?.then(|| fs::read_dir(&folder)).transpose()?.into_iter().flatten() {
-        let path = file?.path();
-        let attempt = async {
-            let ended: EndedRight = files::read(&path)?;
-            if unavailable.contains(&ended.place) {
-                return Ok(());
-            }
-            let repeated = repeat(&ended, &user_ctx.user).await;
-            unavailable.extend(repeated.as_ref().is_err_and(is_unavailable).then_some(ended.place));
-            repeated
-        };
-        if path.extension().is_some_and(|it| it == "keel") {
-            result = result.and(attempt.await);
+    let user = &user_ctx.user;
+    let mut result = Ok(());
+    let mut notes = Vec::new();
+    for path in files_in(&EndedRight::folder_in(user_ctx.profile.folder()))? {
+        match files::read::<EndedRight>(&path) {
+            Ok(ended) => notes.push(ended),
+            Err(error) => result = result.and(Err(error)),
         }
     }
+    // She needs her own rights for the rest, and may have one through a group.
+    notes.sort_by_key(|it| (it.member == user.key(), matches!(it.place, PlaceOfRight::Group(_)), it.at));
+    let mut unavailable = Vec::new();
+    for ended in notes {
+        if unavailable.contains(&ended.place) {
+            continue;
+        }
+        let repeated = repeat(&ended, user).await;
+        if repeated.as_ref().is_err_and(is_unavailable) {
+            unavailable.push(ended.place);
+        }
+        result = result.and(repeated);
+    }
     result
+}
+
+fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    if folder.try_exists()? {
+        for file in fs::read_dir(folder)? {
+            paths.push(file?.path());
+        }
+    }
+    paths.retain(|path| path.extension().is_some_and(|it| it == "keel"));
+    Ok(paths)
 }
 
 /// For a change that this profile can no longer make.
@@ -45,7 +62,8 @@ async fn pass_on(ended: &EndedRight, user: &User, has: &str) {
         }
     };
     eprintln!(
-        "{who} {has} a right in {place} that you took away, and you cannot take it away again; tell {keeper}"
+        "{who} {has} a right in {place} beyond what you last left her. Someone may have given it since, or a recovery may \
+         have lost your change. You can no longer change it, so tell {keeper}"
     );
 }
 
@@ -75,14 +93,14 @@ async fn repeat(ended: &EndedRight, user: &User) -> Result<()> {
     if !is_back {
         return Ok(());
     }
-    let outcome = user.submit(&user.prepare(Key::new(project, ""), op.guarded(ended.at))?).await?;
-    match outcome.value {
-        Outcome::Refused(Refusal::Overtaken) => return Ok(()),
-        Outcome::Refused(Refusal::Denied | Refusal::Invalid) => {
+    let update = user.prepare(Key::new(project, ""), op.guarded(ended.at))?;
+    match user.submit(&update).await.and_then(|outcome| outcome.saved()) {
+        Err(Error::Refused(Refusal::Overtaken)) => return Ok(()),
+        Err(Error::Denied | Error::Refused(Refusal::Denied | Refusal::Invalid)) => {
             pass_on(ended, user, "has").await;
             return Ok(());
         }
-        _ => outcome.saved()?,
+        saved => saved?,
     };
     match ended.place {
         PlaceOfRight::Group(_) => keel::raw::require_all_rings(user.spread_news().await?)?,

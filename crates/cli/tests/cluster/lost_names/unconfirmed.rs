@@ -162,6 +162,11 @@ fn w24_a_restore_that_undoes_a_revocation_gives_that_key_no_new_work() {
     succeeds(&mut scene.0.order(&["revoke", "ada"]));
     succeeds(&mut scene.0.order(&["confirm"]));
     fails(&mut scene.keel("ada", "cat keel://reef/new"), 6, "may not read");
+
+    // NF5. One that was confirmed when it was removed comes back so.
+    scene.call(async |una| una.remove_project("atoll", History::Keep).await.unwrap());
+    assert!(!scene.run("una", "project restore atoll").contains("keel project confirm"));
+    scene.run("ada", "ls keel://atoll");
 }
 
 /// NR2.
@@ -199,6 +204,36 @@ fn w24_a_private_projects_lost_demotions_are_repeated_and_its_lost_recovery_key_
     for person in ["ada", "eve"] {
         assert_eq!(scene.run(person, "cat keel://trial/old"), "precious");
         assert_eq!(scene.keel(person, "rm keel://trial/old").output().unwrap().status.code(), Some(6));
+    }
+}
+
+/// NF4 and NF6.
+#[test]
+fn accepting_a_loss_lowers_its_own_user_last_and_a_demoted_owner_only_passes_word_on() {
+    let mut scene = Scene::with_eve();
+    let projects = ["atoll", "cay", "reef", "shoal"];
+    for project in projects {
+        scene.create(project);
+        scene.run("una", &format!("share {project} ada --right owner"));
+        scene.run("una", &format!("share {project} eve --right write"));
+    }
+    scene.run("una", "project create trial --private --no-recovery-key");
+    scene.share_privately("ada", "owner");
+    scene.share_privately("eve", "read");
+    scene.run("ada", &format!("share trial {} --right write", scene.key_of("eve")));
+    scene.run("ada", &format!("share trial {} --right read", scene.key_of("una")));
+    scene.lose(&SPARES, |scene| {
+        for project in projects {
+            scene.run("una", &format!("unshare {project} eve"));
+            scene.run("una", &format!("share {project} una --right read"));
+        }
+    });
+    scene.run("ada", "project confirm trial --yes");
+    let said = scene.says("una", "accept-loss", 0);
+    assert!(said.contains("keel://trial beyond what you last left her"), "{said}");
+    for project in projects {
+        let members = scene.run("ada", &format!("project members {project}"));
+        assert!(members.contains("read   una") && !members.contains("eve"), "{members}");
     }
 }
 

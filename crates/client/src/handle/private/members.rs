@@ -119,7 +119,7 @@ impl User {
     }
 
     /// Submits that change to the first ring, and waits for nothing else. It also returns whether the entry has a new key.
-    pub(super) async fn decide_holders(
+    async fn decide_holders(
         &self,
         project: ProjectId,
         grants: &[Grant],

@@ -12,7 +12,7 @@ use keel_proof::{Found, Key, ProjectId, PublicKey, Query, Refusal, Right, Time};
 use parking_lot::Mutex;
 
 use super::keys::{LEASE, NEARBY_AGE, NEARBY_PATIENCE, RENEWAL_AGE, is_within};
-use super::members::{ATTEMPTS, AddedKeys, outlast_leases};
+use super::members::{ATTEMPTS, outlast_leases};
 use crate::handle::UPDATE_PATIENCE;
 use crate::handle::settings::OVERTAKEN;
 use crate::private::keyring::Keyring;
@@ -110,7 +110,7 @@ impl User {
     /// As [`Self::review_holders`], for a caller who may only want to read. She neither fails nor waits for a ring that is away.
     /// Any member does this, since a reader's keyring may be too old to show that she has become an owner.
     pub(in crate::handle) async fn try_to_review_holders(&self, project: ProjectId) {
-        if !project.is_private() || self.require_accepted(project).is_err() {
+        if !project.is_private() || self.private.trust.lock().is_forgotten(project) {
             return;
         }
         let now = keel_net::now();
@@ -172,10 +172,20 @@ impl User {
             return Ok(());
         }
         self.require_members_confirmed(project).await?;
-        let removals = Vec::from_iter(revoked.iter().map(|user| (*user, None)));
-        self.decide_holders(project, &removals, Some(AddedKeys::Keep)).await?.0.saved()?;
-        self.note_new_key(project, revoked);
-        Ok(())
+        for _ in 0..ATTEMPTS {
+            // She need not have accepted this keyring. The entry adds no holder, and she encrypts nothing under its key.
+            let (log, _) = self.keyring_to_change(project, &[]).await?;
+            let changes = log.keyring.with_consequences(revoked.iter().map(|user| (*user, None)).collect());
+            let entry =
+                log.keyring.change(self.session.secret(), log.length, &changes, keel_net::entropy())?;
+            let decided = self.append(log, entry, changes.keys().map(|user| (*user, None)).collect()).await?;
+            if decided.value != OVERTAKEN {
+                decided.saved()?;
+                self.note_new_key(project, revoked);
+                return Ok(());
+            }
+        }
+        Err(Error::Refused(Refusal::Outdated))
     }
 
     /// Earlier releases gave a recovery key an owner's right. Only the keyring tells it from an owner (rule W25).
@@ -184,6 +194,9 @@ impl User {
         project: ProjectId,
         owners: &BTreeSet<PublicKey>,
     ) -> Result<(), Error> {
+        if self.known_keyring(project).founder().is_none() {
+            self.past_losses().read_keyring(project, Recency::NEVER_BACKWARD).await?;
+        }
         if recovery_keys(&self.known_keyring(project)).is_disjoint(owners) {
             return Ok(());
         }
