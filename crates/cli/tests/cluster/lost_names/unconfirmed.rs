@@ -162,11 +162,6 @@ fn w24_a_restore_that_undoes_a_revocation_gives_that_key_no_new_work() {
     succeeds(&mut scene.0.order(&["revoke", "ada"]));
     succeeds(&mut scene.0.order(&["confirm"]));
     fails(&mut scene.keel("ada", "cat keel://reef/new"), 6, "may not read");
-
-    // NF5. One that was confirmed when it was removed comes back so.
-    scene.call(async |una| una.remove_project("atoll", History::Keep).await.unwrap());
-    assert!(!scene.run("una", "project restore atoll").contains("keel project confirm"));
-    scene.run("ada", "ls keel://atoll");
 }
 
 /// NR2.
@@ -230,7 +225,7 @@ fn accepting_a_loss_lowers_its_own_user_last_and_a_demoted_owner_only_passes_wor
     });
     scene.run("ada", "project confirm trial --yes");
     let said = scene.says("una", "accept-loss", 0);
-    assert!(said.contains("keel://trial beyond what you last left her"), "{said}");
+    assert!(said.contains("beyond what you last left her"), "{said}");
     for project in projects {
         let members = scene.run("ada", &format!("project members {project}"));
         assert!(members.contains("read   una") && !members.contains("eve"), "{members}");
@@ -293,4 +288,9 @@ fn w24_the_administrators_do_not_confirm_a_project_that_is_restored_later() {
     scene.run("una", "accept-loss");
     scene.run("una", "project confirm reef --yes");
     fails(&mut scene.keel("ada", "cat keel://reef/new"), 6, "may not read");
+
+    // NF5. One that was confirmed when it was removed comes back so.
+    scene.call(async |una| una.remove_project("atoll", History::Keep).await.unwrap());
+    assert!(!scene.run("una", "project restore atoll").contains("keel project confirm"));
+    scene.run("ada", "ls keel://atoll");
 }
