@@ -290,6 +290,8 @@ fn w24_the_administrators_do_not_confirm_a_project_that_is_restored_later() {
     fails(&mut scene.keel("ada", "cat keel://reef/new"), 6, "may not read");
 
     // NF5. One that was confirmed when it was removed comes back so.
+    scene.run("una", "cp precious keel://atoll/a");
+    scene.run("una", "rm keel://atoll/a");
     scene.call(async |una| una.remove_project("atoll", History::Keep).await.unwrap());
     assert!(!scene.run("una", "project restore atoll").contains("keel project confirm"));
     scene.run("ada", "ls keel://atoll");
