@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 
+use keel_proof::device::Device;
 use keel_proof::{Directory, DirectoryFile, Document, Epoch, Founding, Hash, RingId, SecretKey, SiteId};
 use keel_proof::{Unreadable, Verifier};
 
@@ -30,6 +31,8 @@ pub const HOME_VARIABLE: &str = "KEEL_HOME";
 
 const FOUNDING: &str = "founding.keel";
 const KEY: &str = "user.key";
+/// The profile has this if its key was added to a person.
+const DEVICE: &str = "device.keel";
 const SITE: &str = "site";
 /// The folder of all that changes as the profile is used.
 const SEEN: &str = "seen";
@@ -41,6 +44,7 @@ pub struct Profile {
     folder: PathBuf,
     directory: Arc<Directory>,
     key: SecretKey,
+    device: Option<Box<Device>>,
     site: SiteId,
 }
 
@@ -141,7 +145,25 @@ impl Profile {
         let (directory, _) = read_directory(&folder)?;
         let key = read_key(&folder)?;
         let site = read(&folder, SITE, parse).map(SiteId)?;
-        Ok(Self { folder, directory: Arc::new(directory), key, site })
+        let device = read_device(&folder)?;
+        Ok(Self { folder, directory: Arc::new(directory), key, device, site })
+    }
+
+    /// Notes that the catalog has added the profile's key to a person.
+    pub fn become_device(self, device: Device) -> Result<Self, Error> {
+        shelf::replace(&self.folder.join(DEVICE), device.to_text().as_bytes())
+            .map_err(cannot_record(&self.folder))?;
+        Ok(Self { device: Some(Box::new(device)), ..self })
+    }
+
+    /// The record by which the profile's key was added to a person. Her first key has none.
+    pub fn device(&self) -> Option<&Device> {
+        self.device.as_deref()
+    }
+
+    /// The profile's user on this client, with nothing that the profile remembers.
+    pub fn user_of(&self, client: &Client) -> User {
+        client.user(self.key.clone()).of_person(self.device().map_or(self.key.public(), Device::person))
     }
 
     pub fn folder(&self) -> &Path {
@@ -194,7 +216,7 @@ impl Profile {
         if let Some(layout) = self.directory.layouts().last() {
             _ = client.follow(RingId::CATALOG, layout.catalog().since(Epoch(0)));
         }
-        let user = client.user(self.key.clone());
+        let user = self.user_of(&client);
         user.keep_notes_in(&self.folder);
         user.session().merge(earlier.floors.unwrap_or_default());
         user.recall_trust(earlier.trust.unwrap_or_default());
@@ -286,6 +308,17 @@ fn write_directory(folder: &Path, directory: &Directory, copies: Shelf) -> io::R
 
 fn seed_of(key: &SecretKey) -> Vec<u8> {
     format!("{}\n", Hash(key.seed())).into()
+}
+
+fn read_device(folder: &Path) -> Result<Option<Box<Device>>, Error> {
+    let path = folder.join(DEVICE);
+    match fs::read(&path) {
+        Ok(text) => {
+            Ok(Some(Box::new(Device::from_text(&text).map_err(|why| unreadable(&path, DEVICE, why))?)))
+        }
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(cannot_read(&path)(error)),
+    }
 }
 
 fn read_key(folder: &Path) -> Result<SecretKey, Error> {

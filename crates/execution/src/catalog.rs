@@ -3,6 +3,7 @@
 //! - The administrators publish records by an order.
 //! - An enrolled user creates the records of their own projects. Only a [removal](crate::removal) deletes those.
 //! - The holder of an [invitation](crate::invitations) enrols one key.
+//! - A person adds and ends her [devices](crate::devices).
 //! - Anyone may announce a ring's new epoch, with the proof.
 //! - The managers of [groups](crate::groups) change memberships, and invite users.
 //! - The catalog's members report what they observe, from which [balancing](crate::balance) decisions follow.
@@ -11,7 +12,9 @@ use std::collections::BTreeSet;
 
 use keel_proof::balance::Policy;
 use keel_proof::catalog::{Announcement, LAYOUT, Nomination, Project, Record};
-use keel_proof::catalog::{administrators_key, announcement_key, group_key, ring_key, token_of_claim};
+use keel_proof::catalog::{
+    administrators_key, announcement_key, device_key, group_key, ring_key, token_of_claim,
+};
 use keel_proof::content::Content;
 use keel_proof::group::Group;
 use keel_proof::guard::Subject;
@@ -72,9 +75,10 @@ fn put(
 
 impl Execution {
     /// A plain save in the catalog is allowed only to create the record of a project that the enrolled author owns.
-    pub(crate) fn authorize_in_catalog(&self, Request { author, key, op, .. }: &Request) -> Step {
-        require(self.is_enrolled(author)?, Refusal::Denied)?;
-        let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == *author && project.restored.is_none());
+    pub(crate) fn authorize_in_catalog(&self, request: &Request) -> Step {
+        let Request { author, key, op, .. } = request;
+        let person = self.person_behind(request)?;
+        let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == project.id.knows_as(person, *author) && project.restored.is_none());
         let Op::Save { condition, content, metadata } = op else { return Err(Refusal::Denied.into()) };
         let record = Record::from_metadata(metadata).filter(own).ok_or(Refusal::Denied)?;
         require(record.key() == *key, Refusal::Denied)?;
@@ -241,6 +245,7 @@ impl Execution {
             Record::Membership(membership) => {
                 News::Membership(*membership, number_of(self.state.latest(&record.key())?.as_ref()))
             }
+            Record::Device(device) => News::Device(device.clone()),
             Record::Removal(removal) if removal.is_decision() => News::Removal(removal.clone()),
             // The entry is the project's and not the name's, which another project may get.
             Record::Project(Project { id, restored: Some(it), .. }) => {
@@ -326,13 +331,15 @@ impl Execution {
             Record::Policy(policy) => policy.limits.check().is_ok() && policy.catalog.ring == RingId::CATALOG,
             // Only the catalog's own execution writes these.
             Record::PolicyOrder(_) | Record::Decision(_) | Record::Reconciled(_) => false,
+            Record::Device(_) | Record::Devices(_) => false,
             Record::Announcement(_) | Record::Rotation { .. } | Record::Removal(_) => false,
             // A ring's founding committee is the root of its epoch chain, so it is never replaced.
             Record::Ring(plan) => self.is_sound(plan) && !self.has_ring(plan.ring)?,
             // The other rings never forget a revocation, so the catalog does not allow undoing one.
             Record::User(user) => {
                 let revoked = matches!(self.record(&record.key())?, Some(Record::User(old)) if old.revoked);
-                !user.key.is_weak() && (user.revoked || !revoked)
+                let is_a_device = self.record(&device_key(&user.key))?.is_some();
+                !user.key.is_weak() && (user.revoked || !(revoked || is_a_device))
             }
             Record::Project(project) => {
                 project.check().is_ok()

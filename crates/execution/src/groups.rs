@@ -8,15 +8,15 @@
 use keel_proof::catalog::{Invitation, Record, group_key, user_key};
 use keel_proof::group::{Group, INVITATION_LIFETIME, Inviter, Membership};
 use keel_proof::state::Note;
-use keel_proof::{ProjectId, PublicKey, Refusal, Request, RequestId};
+use keel_proof::{PublicKey, Refusal, Request, RequestId};
 
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
     pub(crate) fn invite(&mut self, id: RequestId, request: &Request, invitation: &Invitation) -> Step {
-        require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
+        let manager = self.person_behind(request)?;
         let inviter =
-            invitation.inviter.filter(|inviter| inviter.manager == request.author).ok_or(Refusal::Denied)?;
+            invitation.inviter.filter(|inviter| inviter.manager == manager).ok_or(Refusal::Denied)?;
         let group = self.managed_group(inviter)?;
         require(group.check_invitee(&invitation.name).is_ok(), Refusal::Invalid)?;
         require(invitation.expires <= self.time + INVITATION_LIFETIME, Refusal::Invalid)?;
@@ -40,8 +40,7 @@ impl Execution {
 
     /// Adds a user to a group, or removes one. If the catalog says so already, this succeeds and adds no version.
     pub(crate) fn set_member(&mut self, id: RequestId, request: &Request, membership: Membership) -> Step {
-        require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
-        self.managed_group(Inviter { group: membership.group, manager: request.author })?;
+        self.managed_group(Inviter { group: membership.group, manager: self.person_behind(request)? })?;
         require(self.record(&user_key(&membership.user))?.is_some(), Refusal::Invalid)?;
         let record = Record::Membership(membership);
         self.end_invitations_against(id, request, &record)?;

@@ -20,8 +20,9 @@ impl Execution {
         }
         let outcome = self.operate(id, &Request { op: op.clone(), ..request.clone() })?;
         // An owner must not hold off her removal by confirming her own right again and again.
-        if matches!(op, Op::Share { .. }) && self.state.grant(project, &request.author)? == Some(Right::Own) {
-            subjects.retain(|subject| *subject != Subject::Right(request.author));
+        let author = self.member_behind(request)?;
+        if matches!(op, Op::Share { .. }) && self.state.grant(project, &author)? == Some(Right::Own) {
+            subjects.retain(|subject| *subject != Subject::Right(author));
         }
         if outcome.is_applied() {
             subjects.iter().try_for_each(|subject| self.note_decided(project, subject))?;

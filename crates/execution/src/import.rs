@@ -55,6 +55,12 @@ impl Execution {
         for (number, news) in page.into_iter().filter(|(number, _)| *number > reached) {
             match news {
                 News::Revoked(user) => self.state.revoke(&user)?,
+                News::Device(device) => {
+                    if self.rules.verifier.device(self.rules.committee.cluster, &device).is_ok() {
+                        self.state.learn_device(&device, catalog.epoch)?;
+                    }
+                }
+                News::DeviceEnded { person, key } => self.state.end_device(person, &key)?,
                 News::Membership(membership, version) => {
                     let decided_in = Some(Watermark::epoch_of(number));
                     self.state.learn_membership(membership, version, decided_in, catalog.epoch)?

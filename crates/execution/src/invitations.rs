@@ -8,6 +8,7 @@
 //! - The administrators who issued it are replaced.
 
 use keel_proof::catalog::{Invitation, Record, User, administrators_key, invitation_key, user_key};
+use keel_proof::device::Devices;
 use keel_proof::group::{Inviter, Membership};
 use keel_proof::state::Note;
 use keel_proof::{Era, OfferedKey, ProjectId, PublicKey, Refusal, Request, RequestId, Ruleset};
@@ -28,13 +29,17 @@ impl Execution {
         require(self.is_open(&invitation)?, Refusal::Outdated)?;
         let key = self.possessed_key(request, offer)?;
         // The key must be new. Otherwise an invitation could rename a user, or undo a revocation.
-        require(self.record(&user_key(&key))?.is_none(), Refusal::Denied)?;
+        require(self.is_new_key(&key)?, Refusal::Denied)?;
         if let Some(inviter) = invitation.inviter {
             self.managed_group(inviter)?;
             let then = self.state.note(Note::invited(&invitation.name))?;
             require(then == Some(self.dismissals(inviter)?), Refusal::Outdated)?;
             let membership = Membership { group: inviter.group, user: key, is_member: true };
             self.publish(id, request, &Record::Membership(membership))?;
+            if self.follows(Ruleset::FOURTH) {
+                let devices = Devices { sponsor: Some(inviter.group), ..Devices::first_of(key) };
+                self.publish(id, request, &Record::Devices(devices))?;
+            }
         }
         self.publish(
             id,

@@ -20,6 +20,7 @@ mod cap;
 mod catalog;
 mod chores;
 mod confirm_members;
+mod devices;
 mod draft;
 mod dry_run;
 mod execution;

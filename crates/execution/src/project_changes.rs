@@ -35,7 +35,7 @@ impl Execution {
     /// The other rings apply changes one by one. So each owner has a pace (rule W9), or one could put her own removal
     /// behind as many changes as she liked.
     pub(crate) fn require_turn(&self, request: &Request) -> Step {
-        let paced_until = self.state.paced_until(request.key.project, &request.author)?;
+        let paced_until = self.state.paced_until(request.key.project, &self.member_behind(request)?)?;
         require(paced_until < self.steady_time() + CHANGE_PERIOD * CHANGE_BURST, Refusal::TooOften)
     }
 
@@ -51,11 +51,16 @@ impl Execution {
     pub(crate) fn log_change(&mut self, id: RequestId, signed: &SignedRequest) -> Result<(), MissingNode> {
         let project = signed.request.key.project;
         if self.goes_on_elsewhere(project) {
-            let recount = self.append_to_log(project, encode(signed).into())?;
+            let key = signed.request.author;
+            let author = &project.knows_as(self.state.person_of(&key)?, key);
+            let mut request = encode(signed);
+            if *author != key {
+                request.extend(encode(&self.state.watermark(ProjectId::CATALOG)?.number));
+            }
+            let recount = self.append_to_log(project, request.into())?;
             if self.follows(Ruleset::SECOND) && names_a_limit(&signed.request.op) {
                 self.begin_recount(project, recount)?;
             }
-            let author = &signed.request.author;
             let paced_until = self.state.paced_until(project, author)?.max(self.steady_time());
             self.state.set_paced_until(project, author, paced_until + CHANGE_PERIOD)?;
         }
@@ -100,6 +105,7 @@ impl Execution {
         require(self.rules.committee.range.continued_project() == Some(project), Refusal::Invalid)?;
         self.require_governed(project)?;
         require(self.state.watermark(project)?.number == after && after < change.number, Refusal::Outdated)?;
+        require(self.knows_author_of(change)?, Refusal::Outdated)?;
 
         let mut vouchers = self.state.vouchers(project)?;
         if self.count_word(&mut vouchers, server, Hash::of("keel/project-change/1", change)) {
@@ -120,6 +126,13 @@ impl Execution {
         Ok(self.state.set_vouchers(project, &vouchers)?)
     }
 
+    /// ⚠ A device's change waits until this ring has heard of the device. It would otherwise be passed over for good.
+    fn knows_author_of(&self, change: &ProjectChange) -> Step<bool> {
+        let Some((SignedRequest { request, .. }, news)) = change.signed() else { return Ok(true) };
+        Ok(self.member_behind(&request)? != request.author
+            || self.state.watermark(ProjectId::CATALOG)?.number >= news)
+    }
+
     /// Applies a change of the first ring. Revocations and freezes do not count here: they reach each ring in their
     /// own time, and the first ring has judged them.
     fn apply_change(&mut self, project: ProjectId, change: &ProjectChange) -> Step {
@@ -129,11 +142,11 @@ impl Execution {
         if self.follows(Ruleset::FOURTH) && *change.request == *ProjectChange::DOUBTS_MEMBERS {
             return Ok(self.state.set_confirmed(project, Confirmed::Awaited)?);
         }
-        let signed: SignedRequest = borsh::from_slice(&change.request).map_err(|_| Refusal::Invalid)?;
+        let (signed, _) = change.signed().ok_or(Refusal::Invalid)?;
         let verified = self.rules.verifier.request(self.rules.committee.cluster, &signed);
         let (id, request) = (verified.map_err(|_| Refusal::Denied)?.id, &signed.request);
         require(request.key.project == project && !self.state.has_applied(project, id)?, Refusal::Outdated)?;
-        let is_owner = self.state.grant(project, &request.author)? == Some(Right::Own);
+        let is_owner = self.state.grant(project, &self.member_behind(request)?)? == Some(Right::Own);
         match request.op.unguarded() {
             Op::SetOwner(proven_order) => self.set_owner(request, proven_order, change.time, change.time)?,
             Op::SetCap(proven_order) => self.set_cap(request, proven_order, change.time)?,
@@ -173,7 +186,5 @@ impl Execution {
 }
 
 fn begins_a_recount(change: &ProjectChange) -> bool {
-    change.request.is_empty()
-        || borsh::from_slice(&change.request)
-            .is_ok_and(|signed: SignedRequest| names_a_limit(&signed.request.op))
+    change.request.is_empty() || change.signed().is_some_and(|(signed, _)| names_a_limit(&signed.request.op))
 }

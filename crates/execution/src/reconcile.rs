@@ -28,6 +28,7 @@ impl Rules {
             Op::Import(_) | Op::ImportNews { .. } | Op::FollowCatalog(_) | Op::VouchForCatalog(_) => false,
             Op::Order(_) | Op::Announce { .. } | Op::NextKeys(_) | Op::Observe(_) => false,
             Op::Enrol(_) | Op::Invite(_) | Op::SetMember(_) => false,
+            Op::AddDevice(_) | Op::EndDevice(_) | Op::EndPerson(_) => false,
             Op::Attest(_) | Op::RetireSnapshotNames(_) => false,
             Op::Guarded(guarded) => self.postpones(&guarded.op),
             _ => true,

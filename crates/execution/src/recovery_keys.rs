@@ -20,7 +20,14 @@ impl Execution {
         self.require_first_ring(request)?;
         self.require_turn(request)?;
         let record = Record::from_metadata(&self.version_in(enrolment)?.1.metadata);
-        let is_enrolled = matches!(record, Some(Record::User(user)) if user.key == owner && !user.revoked);
+        let is_enrolled = match record {
+            Some(Record::User(user)) => user.key == owner && !user.revoked,
+            // The ring's own word decides whether it is still live, and so it must have heard of it.
+            Some(Record::Device(device)) => {
+                device.key() == owner && self.state.person_of(&owner)? == device.person()
+            }
+            _ => false,
+        };
         require(is_enrolled, Refusal::Invalid)?;
         // Otherwise the key could hold off that owner's removal, by deciding her right again and again (rule W8).
         if self.state.grant(request.key.project, &owner)? == Some(Right::Own) {

@@ -203,7 +203,9 @@ impl Execution {
             let is_rescue = self.rules.committee.ruleset == Ruleset::THIRD
                 && project.is_private()
                 && self.was_last_at(&record.key(), *project)?;
-            require(is_rescue || self.is_enrolled(&request.author)?, Refusal::Denied)?;
+            if !is_rescue {
+                self.person_behind(request)?;
+            }
             require(self.record(&record.key())?.is_none(), Refusal::Overtaken)?;
             self.require_not_kept(&record.key(), *project)?;
             self.publish(id, request, &record)?;

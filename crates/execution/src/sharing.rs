@@ -58,12 +58,15 @@ impl Execution {
         Ok(self.state.set_keyring_entry(project, position, entry)?)
     }
 
-    /// Refuses to grant a right to a revoked user, who could never use it. Only the first ring checks this, since
-    /// another may learn of the revocation before it applies the grant.
+    /// Refuses to grant a right to a revoked user, who could never use it, and to name a device where only its person
+    /// counts. Only the first ring checks this, since another may learn of the key before it applies the grant.
     fn refuse_revoked(&self, project: ProjectId, grants: &[(PublicKey, Option<Right>)]) -> Step {
         if self.rules.committee.range.continued_project() != Some(project) {
             for (user, right) in grants {
-                require(right.is_none() || !self.state.is_revoked(user)?, Refusal::Invalid)?;
+                require(right.is_none() || !self.state.is_shut_out(project, user)?, Refusal::Invalid)?;
+                let counts = project.knows_as(self.state.person_of(user)?, *user) == *user;
+                let ends_a_grant = right.is_none() && self.state.grant(project, user)?.is_some();
+                require(counts || ends_a_grant, Refusal::Invalid)?;
             }
         }
         Ok(())

@@ -103,7 +103,7 @@ impl Group {
     /// Adds an enrolled user, by name or key, and returns her key. Only a manager may.
     pub async fn add(&self, who: &str) -> Result<PublicKey> {
         let add = async {
-            let key = self.keel.0.user.key_named(who).await?;
+            let key = self.keel.0.user.person_named(who).await?;
             self.set_member(key, true).await.map(|()| key)
         };
         self.keel.0.updating(add).await
@@ -115,7 +115,7 @@ impl Group {
         let remove = async {
             // This comes first, so that whoever enrols just before it is found and removed.
             let withdrew = self.withdraw(who).await?;
-            let key = match user.key_named(who).await {
+            let key = match user.person_named(who).await {
                 Err(Cause::NotFound(_)) if withdrew => return Ok(Removed::Invitation),
                 key => key?,
             };
@@ -129,6 +129,25 @@ impl Group {
             Ok(Removed::Already(key))
         };
         self.keel.0.updating(remove).await
+    }
+
+    /// Ends all the devices of someone whom this group enrolled, for good, and returns her key. Only a manager may.
+    pub async fn end_devices_of(&self, who: &str) -> Result<PublicKey> {
+        let user = &self.keel.0.user;
+        let end = async {
+            let key = user.person_named(who).await?;
+            if user.devices_of(key, Recency::Fresh).await?.sponsor != Some(self.record.key()) {
+                let why = format!(
+                    "{} did not join by an invitation of @{} that gave it this power; the administrators can revoke her",
+                    printable(who),
+                    self.record.name
+                );
+                return Err(Error::from(Cause::Refused(Refusal::Denied)).saying(why));
+            }
+            require_all_rings(user.end_person(key).await.map_err(|error| self.explain(error))?)?;
+            Ok(key)
+        };
+        self.keel.0.updating(end).await
     }
 
     /// The name under which a new user would be enrolled. It fails if that cannot be invited for so long.

@@ -31,6 +31,7 @@
 mod address;
 mod cache;
 mod changes;
+mod devices;
 mod entry;
 mod error;
 mod groups;
@@ -56,6 +57,7 @@ mod writer;
 pub use address::{Address, SCHEME};
 pub use bytes::Bytes;
 pub use changes::{Changes, Since};
+pub use devices::InvitedDevice;
 pub use entry::{Entry, Target};
 pub use error::{Error, ErrorKind, Result};
 pub use groups::{Group, Invited, Removed};
@@ -63,6 +65,7 @@ pub use handle::{
     Catalog, Choice, Freshness, JOB_VARIABLE, Keel, NewProject, Options, ProjectRemoval, Restored,
 };
 pub use keel_client::{Access, AddedKeys, Fingerprint, Identity, IdentityKind, KeyHolders, MemberList, Role};
+pub use keel_client::{Addition, LiveDevice};
 pub use keel_client::{Attributes, Certified, DeletedFile, Kind, Ticket, Timestamp, printable};
 pub use keel_client::{Changed, ClosedProject, ListedSnapshot, TakenSnapshot};
 pub use keel_proof::{Certificate, Condition, Metadata, Version, VersionNumber};

@@ -91,7 +91,7 @@ impl Handle {
             let why = io::Error::other("it is a profile of another cluster");
             return Err(Error::io(format!("cannot serve {}", profile.folder().display()))(why));
         }
-        let user = self.user.client().user(profile.key().clone());
+        let user = profile.user_of(self.user.client());
         Ok(Self::of(profile, user, Arc::clone(&self.shared)))
     }
 
@@ -116,7 +116,7 @@ impl Handle {
 
     /// This user with a session of its own, whose reads never reach the profile. It is for testing the cluster.
     pub fn prober(&self) -> User {
-        self.user.client().user(self.profile.key().clone())
+        self.profile.user_of(self.user.client())
     }
 
     /// Connects to the servers of the user's projects, and keeps those links open from now on.

@@ -42,7 +42,7 @@ impl Layout {
         let (mut keys, before) = (Vec::new(), self.searched);
         for (number, news) in catalog.state.news(self.searched).unwrap_or_default() {
             self.searched = number;
-            if let News::Revoked(key) = news {
+            if let News::Revoked(key) | News::DeviceEnded { key, .. } = news {
                 keys.push(key);
             }
         }

@@ -125,7 +125,7 @@ pub async fn share(target: Target, Form(form): Form<Grant>) -> Result<Response> 
         return Ok(pages::lower_right(&target, &grant).await.into_response());
     }
     grant.run(Consent::Given).await?;
-    if grant.key == target.keel().key() && right.is_none() {
+    if target.keel().is_mine(&grant.key) && right.is_none() {
         return Ok(Redirect::to(&target.account.links().projects()).into_response());
     }
     Ok(Redirect::to(&with(&target.links().people(), "changed", grant.key)).into_response())

@@ -1,5 +1,6 @@
 //! What a project's name means after a recovery that has dropped a removal or a claim (rules W16 and W17).
 
+mod devices;
 mod unconfirmed;
 
 use std::fs;

@@ -338,6 +338,7 @@ impl Client {
     /// An anonymous user, for reading the catalog. It gives up a floor that a recovery has dropped.
     pub(super) fn visitor(&self) -> User {
         User {
+            person: self.0.visitor.user(),
             start: None,
             mode: None,
             names: keel_proof::provided::Names::Any,
@@ -383,12 +384,14 @@ impl User {
         Ok(news)
     }
 
-    /// This user's enrolment, if the administrators have made one.
+    /// The enrolment of this user's person, if there is one. It counts as revoked if this device has ended.
     pub async fn enrolment(&self, recency: Recency) -> Result<Option<catalog::User>, Error> {
-        Ok(match self.record(catalog::user_key(&self.key()), recency).await? {
-            Some(Record::User(user)) => Some(user),
-            _ => None,
-        })
+        let (record, devices) = tokio::try_join!(
+            self.record(catalog::user_key(&self.person()), recency),
+            self.devices_of(self.person(), recency)
+        )?;
+        let Some(Record::User(user)) = record else { return Ok(None) };
+        Ok(Some(catalog::User { revoked: user.revoked || !devices.live.contains(&self.key()), ..user }))
     }
 
     /// The catalog's record at this key.

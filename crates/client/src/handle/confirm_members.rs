@@ -9,7 +9,7 @@ use keel_proof::{Era, Found, Key, Op, ProjectId, PublicKey, Query, Refusal, Righ
 use super::User;
 use super::settings::{Grant, Members};
 use super::snapshots::unless_a_ring_only_differs;
-use crate::{Certified, Error, Identity, IdentityKind, Recency, Role};
+use crate::{Certified, Error, Identity, IdentityKind, LiveDevice, Recency, Role};
 
 /// So many changes of rights fit in any request.
 const GRANTS_AT_ONCE: usize = 1024;
@@ -22,6 +22,8 @@ pub struct MemberList {
     pub members: Vec<(Identity, Right)>,
     /// Who is in each of the groups among them.
     pub groups: BTreeMap<PublicKey, Vec<Identity>>,
+    /// In a plain project, the devices of each member who has added any. The recovery may have lost the end of one.
+    pub devices: BTreeMap<PublicKey, Vec<LiveDevice>>,
     /// Whoever has been revoked, has a right in some of the rings only, or holds the key and has no right. Each comes with
     /// her role in a private project's keyring.
     pub dropped: Vec<(Identity, Option<Role>)>,
@@ -70,7 +72,7 @@ impl User {
         let mut next = Some(Key::new(project, ""));
         while let Some(key) = next {
             let here = self.members_at(&key, Recency::Fresh).await?;
-            if here.rights.get(&self.key()) != Some(&Right::Own) {
+            if here.rights.get(&self.key_in(project)) != Some(&Right::Own) {
                 return Err(Error::Refused(Refusal::Denied));
             }
             next = here.next_part(project);
@@ -83,6 +85,7 @@ impl User {
             project,
             members: Vec::new(),
             groups: BTreeMap::new(),
+            devices: BTreeMap::new(),
             dropped: Vec::new(),
             changes: Vec::new(),
             eras,
@@ -96,6 +99,10 @@ impl User {
             if let Some(people) = self.people_in(who).await? {
                 list.groups.insert(who.key, people);
             }
+        }
+        if !project.is_private() {
+            let people = list.members.iter().map(|(who, _)| who).chain(list.groups.values().flatten());
+            list.devices = self.past_losses().added_devices(people.map(|who| who.key).collect()).await?;
         }
         Ok(list)
     }

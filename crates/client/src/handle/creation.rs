@@ -26,8 +26,7 @@ impl User {
         token: Option<Hash>,
         condition: Condition,
     ) -> Result<Project, Error> {
-        let plan = self.plan_project(name, home, faults).await?;
-        self.claim_and_found(if is_private { plan.into_private() } else { plan }, token, condition).await
+        self.claim_and_found(self.plan_project(name, home, faults, is_private).await?, token, condition).await
     }
 
     /// As [`Self::create_project`], for a project whose files only its members can read. This user holds its key.
@@ -37,16 +36,27 @@ impl User {
         home: SiteId,
         faults: u8,
     ) -> Result<Project, Error> {
-        self.found_project(self.plan_project(name, home, faults).await?.into_private()).await
+        self.found_project(self.plan_project(name, home, faults, true).await?).await
     }
 
-    async fn plan_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
+    async fn plan_project(
+        &self,
+        name: &str,
+        home: SiteId,
+        faults: u8,
+        is_private: bool,
+    ) -> Result<Project, Error> {
         if self.client.directory().rings_for(home, faults).is_empty() {
             self.client.refresh_layout().await?;
         }
         let none = Error::Invalid(Invalid::Malformed("no ring has that home and that number of faults"));
         let ring = self.client.directory().ring_for(name, home, faults).ok_or(none)?;
-        Ok(Project::new(ring, name, home, faults, self.key(), keel_net::now().0))
+        let salt = keel_net::now().0;
+        if is_private {
+            Ok(Project::new(ring, name, home, faults, self.key(), salt).into_private())
+        } else {
+            Ok(Project::new(ring, name, home, faults, self.person(), salt))
+        }
     }
 
     /// As [`Self::create_project`], for a caller who chooses the ring and the id.
@@ -92,7 +102,7 @@ impl User {
         let is_first_name = project.restored.as_ref().is_some_and(|it| it.first_name == name);
         let meant = self.means(&name).or(is_first_name.then_some(project.id));
         if (project.owner, project.home, project.faults, project.id.is_private())
-            != (self.key(), home, faults, is_private)
+            != (self.key_in(project.id), home, faults, is_private)
             || project.restored.is_some() && meant != Some(project.id)
         {
             return Err(Error::NameTaken(project.name));

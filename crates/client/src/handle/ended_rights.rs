@@ -18,6 +18,10 @@ pub enum PlaceOfRight {
     Group(PublicKey),
     /// A private one's removals are not noted, since its keyring has them.
     Project(ProjectId),
+    /// The member is a device that this user has ended.
+    OwnDevices,
+    /// The member is a person all of whose devices this user has ended.
+    Cluster,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

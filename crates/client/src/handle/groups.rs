@@ -72,7 +72,7 @@ impl User {
         expires: Time,
     ) -> Result<(), Error> {
         group.check_invitee(name).map_err(Error::Invalid)?;
-        let inviter = Some(Inviter { group: group.key(), manager: self.key() });
+        let inviter = Some(Inviter { group: group.key(), manager: self.person() });
         let name = name.to_owned();
         let op = Op::Invite(Box::new(Invitation { ticket, name, expires, inviter, appointment: None }));
         self.submit_change(ProjectId::CATALOG, op).await?.saved().map(drop)

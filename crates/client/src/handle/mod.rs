@@ -10,6 +10,7 @@ mod confirmation;
 mod content;
 mod creation;
 mod defaults;
+mod devices;
 pub(crate) mod earlier;
 mod ended_rights;
 mod exposure;
@@ -66,6 +67,7 @@ pub use closed::ClosedProject;
 pub use confirm_members::MemberList;
 use confirmation::Confirmation;
 pub use content::{Draft, Staged, Survivors};
+pub use devices::{Addition, LiveDevice};
 pub use earlier::{name_at, split_name};
 pub use ended_rights::{EndedRight, PlaceOfRight};
 pub use feed::{Changed, Feed};
@@ -124,6 +126,8 @@ struct Shared {
 pub struct User {
     client: Client,
     session: Session,
+    /// Whose device this key is, as far as her profile says.
+    person: PublicKey,
     patience: Option<Duration>,
     private: Arc<PrivateProjects>,
     start: Option<Arc<start::Start>>,
@@ -194,6 +198,7 @@ impl Client {
         let session = Session::new(key, self.directory().cluster, &self.endpoint().key());
         User {
             client: self.clone(),
+            person: session.user(),
             session,
             patience: None,
             private: Arc::default(),

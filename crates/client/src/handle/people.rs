@@ -22,6 +22,8 @@ const SHOWN_LENGTH: usize = 128;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
     pub key: PublicKey,
+    /// The key that names the person, if this one is a device that she has added. Otherwise it is this key.
+    pub person: PublicKey,
     pub kind: IdentityKind,
 }
 
@@ -74,7 +76,8 @@ impl fmt::Display for Identity {
         f.pad(&match &self.kind {
             IdentityKind::User { name, revoked } => {
                 let name = printable(&String::from_iter(name.chars().take(SHOWN_LENGTH)));
-                format!("{name} (key {key:.8}{})", if *revoked { ", revoked" } else { "" })
+                let device = if key == self.person { String::new() } else { format!(", device {key:.8}") };
+                format!("{name} (key {:.8}{device}{})", self.person, if *revoked { ", revoked" } else { "" })
             }
             IdentityKind::Group { name } => format!("@{} (a group)", printable(name)),
             IdentityKind::NotEnrolled => format!("key {key:.8} (not enrolled)"),
@@ -119,7 +122,8 @@ impl User {
         let deadline = tokio::time::Instant::now() + NAME_PATIENCE;
         let identify = |key| async move {
             let found = tokio::time::timeout_at(deadline, self.identify(key)).await;
-            (key, Identity { key, kind: found.ok().and_then(Result::ok).unwrap_or(IdentityKind::Unknown) })
+            let unknown = Identity { key, person: key, kind: IdentityKind::Unknown };
+            (key, found.ok().and_then(Result::ok).unwrap_or(unknown))
         };
         stream::iter(BTreeSet::from_iter(keys))
             .map(identify)
@@ -131,7 +135,7 @@ impl User {
     /// Projects must keep working while the catalog has no quorum. So if no fresh answer comes soon, a copy will do
     /// that has all that this user has seen, which includes any group that the user has named.
     pub(super) async fn is_any_a_group(&self, keys: Vec<PublicKey>) -> Result<bool, Error> {
-        let is_group = |Identity { key, kind }| async move {
+        let is_group = |Identity { key, kind, .. }| async move {
             Ok(match kind {
                 IdentityKind::Unknown => {
                     self.record(group_key(&key), Recency::NEVER_BACKWARD).await?.is_some()
@@ -144,21 +148,29 @@ impl User {
     }
 
     /// Any copy of the catalog can prove a name. Only a fresh read can prove that a key has no name.
-    pub(super) async fn identify(&self, key: PublicKey) -> Result<IdentityKind, Error> {
+    pub(super) async fn identify(&self, key: PublicKey) -> Result<Identity, Error> {
         for recency in [Recency::NEVER_BACKWARD, Recency::Fresh] {
-            match tokio::try_join!(
+            let (user, group, device) = tokio::try_join!(
                 self.record(user_key(&key), recency),
-                self.record(group_key(&key), recency)
-            )? {
+                self.record(group_key(&key), recency),
+                self.device(key, recency)
+            )?;
+            let person = device.map_or(key, |device| device.person());
+            let user = match user {
+                None if person != key => self.record(user_key(&person), Recency::NEVER_BACKWARD).await?,
+                user => user,
+            };
+            let kind = match (user, group) {
                 // The administrators can publish a user's record for any key, and that must not hide a group.
-                (_, Some(Record::Group(group))) => return Ok(IdentityKind::Group { name: group.name }),
+                (_, Some(Record::Group(group))) => IdentityKind::Group { name: group.name },
                 (Some(Record::User(user)), _) => {
-                    return Ok(IdentityKind::User { name: user.name, revoked: user.revoked });
+                    IdentityKind::User { name: user.name, revoked: user.revoked }
                 }
-                _ => {}
-            }
+                _ => continue,
+            };
+            return Ok(Identity { key, person, kind });
         }
-        Ok(IdentityKind::NotEnrolled)
+        Ok(Identity { key, person: key, kind: IdentityKind::NotEnrolled })
     }
 
     /// Resolves an enrolled user's name, `@` and a group's name, or a key in hex.
@@ -181,6 +193,14 @@ impl User {
             _ => {
                 Err(Error::Invalid(Invalid::Malformed("several users have that name; give the key instead")))
             }
+        }
+    }
+
+    /// As [`Self::key_named`], but a device's key means its person.
+    pub async fn person_named(&self, name: &str) -> Result<PublicKey, Error> {
+        match name.parse() {
+            Ok(key) => Ok(self.device(key, Recency::Fresh).await?.map_or(key, |device| device.person())),
+            Err(_) => self.key_named(name).await,
         }
     }
 
@@ -210,7 +230,7 @@ mod tests {
     fn a_hostile_name_is_shown_short_and_visible_and_with_its_key() {
         let shown = |name: &str| {
             let kind = IdentityKind::User { name: name.into(), revoked: false };
-            Identity { key: PublicKey([0xab; 32]), kind }.to_string()
+            Identity { key: PublicKey([0xab; 32]), person: PublicKey([0xab; 32]), kind }.to_string()
         };
         assert_eq!(
             shown("Zoë\n\x1b[2J\u{202e}\u{200b}"),

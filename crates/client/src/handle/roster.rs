@@ -1,4 +1,4 @@
-//! A *roster* is a profile's copy of the catalog's users, or of its invitations.
+//! A *roster* is a profile's copy of the catalog's users, devices or invitations.
 //!
 //! The catalog has no index by name, so only a whole list shows that a name is one person's. A roster is fetched once,
 //! and each use brings it up to date by a fresh round of the [feed](super::feed). That proves as much as a fresh listing.
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::catalog::{Record, USERS};
+use keel_proof::catalog::{DEVICES, Record, USERS};
 use keel_proof::{Document, Era, Key, ProjectId, PublicKey, RingId, Ruleset};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -58,13 +58,20 @@ enum Reading {
 }
 
 impl User {
-    /// The keys of all who were enrolled before this call, even if they have been revoked.
+    /// The keys of all who were enrolled, and all devices that were added, before this call, even if they have been revoked.
     pub(crate) async fn enrolled_keys(&self) -> Result<Arc<BTreeSet<PublicKey>>, Error> {
         let visitor = User { patience: self.patience, ..self.client.visitor() };
         let read = async {
-            let key = |record| if let Record::User(user) = record { Some(user.key) } else { None };
-            let records = visitor.roster(USERS, Recency::Fresh).await?;
-            Ok(Arc::new(BTreeSet::from_iter(records.into_iter().filter_map(key))))
+            let key = |record| match record {
+                Record::User(user) => Some(user.key),
+                Record::Device(device) => Some(device.key()),
+                _ => None,
+            };
+            let (users, devices) = tokio::try_join!(
+                visitor.roster(USERS, Recency::Fresh),
+                visitor.roster(DEVICES, Recency::Fresh)
+            )?;
+            Ok(Arc::new(BTreeSet::from_iter(users.into_iter().chain(devices).filter_map(key))))
         };
         let asked = Instant::now();
         let mut last = self.client.0.enrolled.0.lock().await;

@@ -5,7 +5,8 @@ use keel_proof::{Hash, SecretKey};
 use super::{Profile, parse};
 use crate::{Error, User};
 
-const FIRST_WORDS: [&str; 3] = ["keel key-backup ", "keel recovery-key ", "keel invite "];
+const FIRST_WORDS: [&str; 4] =
+    ["keel key-backup ", "keel device-invite ", "keel recovery-key ", "keel invite "];
 
 impl Profile {
     /// Whether a file that begins so is a key's backup, a recovery key or an invitation.

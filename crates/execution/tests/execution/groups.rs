@@ -506,3 +506,21 @@ fn only_the_present_administrators_invitations_work_after_a_recovery_too() {
 fn e5_enrolments_under_the_second_rules_replay_as_they_ran() {
     assert_eq!(enrolments_around_a_rotation(Ruleset::SECOND), [DONE, OUTDATED]);
 }
+
+#[test]
+fn w27_only_a_manager_of_the_group_that_enrolled_her_ends_a_person() {
+    let (mut catalog, mut ring) = (Ring::with_spare_invitation(), Ring::with_project());
+    catalog.guest_in_lab(true);
+    ring.share_with_lab(Right::Read);
+    let end = |person| Op::EndPerson(public(person));
+    assert_eq!(
+        [catalog.ask_catalog(MANAGER, end(GUEST)), catalog.ask_catalog(GUEST, end(NEWCOMER))],
+        [DENIED; 2]
+    );
+    ring.read_all_news_of(&catalog);
+    assert_eq!([GUEST, NEWCOMER].map(|it| ring.right_of(it)), [Some(Right::Read); 2]);
+    assert_eq!(catalog.ask_catalog(MANAGER, end(NEWCOMER)), DONE);
+    ring.read_all_news_of(&catalog);
+    assert_eq!([GUEST, NEWCOMER].map(|it| ring.right_of(it)), [Some(Right::Read), None]);
+    assert_eq!(catalog.enrol(TICKETS[1], offer(NEWCOMER + 1, TICKETS[1])), OUTDATED);
+}

@@ -29,14 +29,14 @@ impl Ring {
         self.tip.state.watermarks(project().id).unwrap().news
     }
 
-    fn change_after(&self, after: u64) -> Option<ProjectChange> {
+    pub fn change_after(&self, after: u64) -> Option<ProjectChange> {
         let Found::NextChange(change) = self.found(Query::NextChange { project: project().id, after }) else {
             panic!()
         };
         change
     }
 
-    fn vouch(&mut self, author: u32, after: u64, change: &ProjectChange) -> Outcome {
+    pub fn vouch(&mut self, author: u32, after: u64, change: &ProjectChange) -> Outcome {
         self.run(
             author,
             self.rules.committee.range.start.clone().max(file("")),

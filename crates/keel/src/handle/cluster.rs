@@ -40,7 +40,7 @@ pub struct Catalog {
 }
 
 impl Keel {
-    /// The user's key.
+    /// The key of this device.
     pub fn key(&self) -> PublicKey {
         self.0.user.key()
     }
@@ -121,9 +121,9 @@ impl Keel {
             }
         };
         let mut catalog = self.0.remembering(list).await?;
-        catalog
-            .projects
-            .sort_by_key(|it| it.owner != user.key() && user.client().known_project(&it.name).is_none());
+        catalog.projects.sort_by_key(|it| {
+            it.owner != user.key_in(it.id) && user.client().known_project(&it.name).is_none()
+        });
         Ok(catalog)
     }
 

@@ -109,6 +109,11 @@ impl Project {
         if self.is_private() && who.parse() != Ok(key) {
             return Err(Error::needs_a_key(key));
         }
+        let mut key = key;
+        if !self.is_private() && who.parse() == Ok(key) && !rights.contains_key(&key) {
+            // `keel whoami` shows a device's key, and a plain project knows only its person.
+            key = user.identities([key]).await[&key].person;
+        }
         Ok(Grant { project, who: who.into(), rights, key, right, added_keys: None })
     }
 }
@@ -191,7 +196,9 @@ impl Grant {
         let is_invalid = matches!(cause, Cause::Refused(Refusal::Invalid));
         let mut error = Error::from(cause);
         if is_invalid {
-            error = error.about("a project must keep an owner, and a key must be sound and not revoked");
+            error = error.about(
+                "a project must keep an owner, and a key must be sound, and neither revoked nor ended",
+            );
         }
         if was_sent && self.project.is_private() && self.right.is_some() {
             error = error.about(

@@ -6,6 +6,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::balance::{Decision, Policy};
+use crate::device::{Device, Devices};
 use crate::group::{Group, Inviter, Membership};
 use crate::limits::ENTRY_BYTES;
 use crate::reconciliation::Reconciled;
@@ -20,6 +21,8 @@ const CALL_LABEL: &str = "call";
 pub const LAYOUT: &str = "layout/";
 
 pub const USERS: &str = "users/";
+
+pub const DEVICES: &str = "devices/";
 
 pub const INVITATIONS: &str = "invitations/";
 
@@ -60,6 +63,8 @@ pub enum Record {
     /// Whether a new project is private, unless its creator says otherwise. Without this record it is not.
     PrivateByDefault(bool),
     Reconciled(Reconciled),
+    Device(Box<Device>),
+    Devices(Devices),
 }
 
 /// The first step of a change of administrators (rule O4). It gives no power, but it lets those in office confirm the
@@ -278,6 +283,8 @@ impl Record {
             Self::Removal(removal) => removal_key(removal.project),
             Self::Ring(plan) => ring_key(plan.ring),
             Self::User(user) => user_key(&user.key),
+            Self::Device(device) => device_key(&device.key()),
+            Self::Devices(devices) => devices_key(&devices.person),
             Self::Project(project) => project_key(&project.name),
             Self::Group(group) => group_key(&group.key()),
             Self::Membership(membership) => membership_key(&membership.group, &membership.user),
@@ -345,6 +352,14 @@ pub fn invitation_key(name: &str) -> Key {
 
 pub fn user_key(user: &PublicKey) -> Key {
     key(format!("{USERS}{user}"))
+}
+
+pub fn device_key(device: &PublicKey) -> Key {
+    key(format!("{DEVICES}{device}"))
+}
+
+pub fn devices_key(person: &PublicKey) -> Key {
+    key(format!("people/{person}"))
 }
 
 pub fn group_key(group: &PublicKey) -> Key {

@@ -220,6 +220,8 @@ impl Directory {
             | Record::Invitation(_)
             | Record::Removal(_)
             | Record::Group(_)
+            | Record::Device(_)
+            | Record::Devices(_)
             | Record::Membership(_) => return,
         }
         // Rule O5: the catalog's record of its administrators may be from before a change that it has lost.

@@ -5,6 +5,7 @@ pub mod balance;
 pub mod catalog;
 mod decision;
 pub(crate) mod delegation;
+pub mod device;
 pub(crate) mod directory;
 pub(crate) mod document;
 pub(crate) mod founding;

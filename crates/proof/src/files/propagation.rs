@@ -11,9 +11,12 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::device::Device;
 use crate::group::Membership;
 use crate::removal::Removal;
-use crate::{Blob, Epoch, Era, Hash, KeyRange, ProjectId, PublicKey, RingId, Time, VersionNumber};
+use crate::{
+    Blob, Epoch, Era, Hash, KeyRange, ProjectId, PublicKey, RingId, SignedRequest, Time, VersionNumber,
+};
 
 /// An owner may change a split project this often in the long run (rule W9). A later ring needs a read and a request for
 /// each change, which take less.
@@ -37,6 +40,12 @@ pub enum News {
     Reopens(RingId, Era),
     /// The project was restored from the closing in this attempt, whose own entry the log no longer has (rule W18).
     Restored(ProjectId, u64),
+    /// A person has a new device (rule W27). Its end is an entry of its own, so this one keeps its place.
+    Device(Box<Device>),
+    DeviceEnded {
+        person: PublicKey,
+        key: PublicKey,
+    },
 }
 
 /// A change of a split project's rights, settings or cap, as its first ring applied it.
@@ -46,7 +55,7 @@ pub struct ProjectChange {
     pub time: Time,
     /// The [`crate::SignedRequest`] that asked for it. It is kept encoded, since a request may hold a change, and
     /// decoding must not nest without bound. It is empty if the entry only begins a recount (rule W15), or it is
-    /// [`Self::DOUBTS_MEMBERS`].
+    /// [`Self::DOUBTS_MEMBERS`]. If a device signed it, the first ring's watermark in the catalog's log follows it.
     pub request: Blob,
     /// A digest of the first ring's rights, settings and cap after the change.
     pub result: Hash,
@@ -73,6 +82,14 @@ pub struct Watermarks {
 impl ProjectChange {
     /// In place of a request: the first ring may have lost changes, so the project is unconfirmed (rule W24).
     pub const DOUBTS_MEMBERS: &[u8] = &[0];
+
+    /// The request, and how far a ring must have read the catalog's log to know whose its author is.
+    pub fn signed(&self) -> Option<(SignedRequest, u64)> {
+        let mut rest = &self.request[..];
+        let signed = SignedRequest::deserialize(&mut rest).ok()?;
+        let news = if rest.is_empty() { 0 } else { borsh::from_slice(rest).ok()? };
+        Some((signed, news))
+    }
 }
 
 impl Watermark {

@@ -14,6 +14,7 @@ use crate::balance::Observation;
 use crate::call::{Action, Call, Effect};
 use crate::catalog::{Fact, Invitation};
 use crate::content::Content;
+use crate::device::Device;
 use crate::first_rules::{GiveRoom, QuotaShares, TakeRoom};
 use crate::group::Membership;
 use crate::guard::Guarded;
@@ -215,6 +216,12 @@ pub enum Op {
     Provided(Box<Provided>),
     /// A writer has this ring check that nothing in it clashes with a path of another ring. It changes no file (rule X9).
     ClearName(String),
+    /// In the catalog, adds a device to a person (rule W27). Anyone may submit it.
+    AddDevice(Box<Device>),
+    /// In the catalog, one of a person's devices ends this one of hers.
+    EndDevice(PublicKey),
+    /// In the catalog, a manager of the group that enrolled this person revokes her.
+    EndPerson(PublicKey),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -413,6 +420,7 @@ impl Op {
             Self::After(_) | Self::Recover { .. } => Ruleset::FOURTH..=Ruleset::NEWEST,
             Self::Provided(_) | Self::ClearName(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             Self::ConfirmMembers { .. } | Self::ConfirmPlainProjects(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
+            Self::AddDevice(_) | Self::EndDevice(_) | Self::EndPerson(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::schema::{self, Note, OUTCOMES, Part, REVOKED, RING, section};
+use super::schema::{self, Note, OUTCOMES, Part, RING, section};
 use super::{State, known_rights, long_values};
 use crate::catalog::Record;
 use crate::map::{Editor, MissingNode};
@@ -116,14 +116,6 @@ impl Changes {
     /// Notes that files of the project were moved at this time, which listings need to know (rule Q5).
     pub fn note_move(&mut self, project: ProjectId, time: Time) -> Result<(), MissingNode> {
         self.map.insert(&section(project, Part::Ledger), schema::MOVED, &time)
-    }
-
-    pub fn is_revoked(&self, user: &PublicKey) -> Result<bool, MissingNode> {
-        Ok(self.map.get::<()>(REVOKED, &user.0)?.is_some())
-    }
-
-    pub fn revoke(&mut self, user: &PublicKey) -> Result<(), MissingNode> {
-        self.map.insert(REVOKED, &user.0, &())
     }
 
     /// [`State::layout`], as it was before this batch.

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::Mutex;
 
-use super::schema::{MEMBERSHIPS, Note, Part, REVOKED, RING, WATERMARKS, project_of, section};
+use super::schema::{KEYS, MEMBERSHIPS, Note, Part, RING, WATERMARKS, project_of, section};
 use crate::map::MissingNode;
 use crate::{ProjectId, PublicKey, Right, encode};
 
@@ -56,7 +56,7 @@ impl<K: Eq + Hash, V: Copy + PartialEq> Memo<K, V> {
 /// Whether a write may change a right or a founder. With no `key`, it may be to any of the section's keys.
 pub(super) fn depend_on(name: &[u8], key: Option<&[u8]>) -> bool {
     match name {
-        REVOKED | MEMBERSHIPS | WATERMARKS => true,
+        KEYS | MEMBERSHIPS | WATERMARKS => true,
         RING => key.is_none_or(|key| key.first() == encode(&Note::Founder(ProjectId::CATALOG)).first()),
         _ => project_of(name).is_some_and(|project| name == section(project, Part::Rights)),
     }

@@ -97,7 +97,7 @@ fn members(map: &mut Reader<impl Fetch>, project: ProjectId, from: &PublicKey) -
             return Ok(Found::Members { members, revoked, next: Some(user) });
         }
         members.push((user, grant.decode()?));
-        if rights::is_revoked(map, &user)? {
+        if super::keys::is_shut_out(map, project, &user)? {
             revoked.push(user);
         }
         item = cursor.next(map)?;

@@ -13,6 +13,7 @@ mod first_rules;
 mod halves;
 mod kept;
 mod keyring;
+mod keys;
 mod known_rights;
 mod latest;
 mod long_values;
@@ -35,7 +36,8 @@ mod uploads;
 
 use std::sync::Arc;
 
-use crate::catalog::{LAYOUT, Record, user_key};
+use crate::catalog::{LAYOUT, Record};
+use crate::device::person_acting;
 use crate::map::{Link, Map, MissingNode, Node, NodeId, NodeSource, Reader, Replay, Trail};
 use crate::{Found, Hash, Header, Invalid, Key, KeyRange, Outcome, ProjectId, Proof, PublicKey, Query};
 use crate::{Listed, RequestKey, Right, RingId, Version};
@@ -135,14 +137,13 @@ impl State {
             .get_or(project, || self.0.reader().get(schema::RING, &crate::encode(&Note::Founder(project))))
     }
 
-    /// Whether the user may write to the project. In the catalog, an enrolled user may, to found projects.
+    /// Whether the user may write to the project. In the catalog, an enrolled user's devices may, to found projects.
     pub fn is_writer(&self, project: ProjectId, user: &PublicKey) -> Result<bool, MissingNode> {
         if project != ProjectId::CATALOG {
             return Ok(self.right(project, user)? >= Some(Right::Write));
         }
-        let record =
-            self.latest(&user_key(user))?.and_then(|version| Record::from_metadata(&version.metadata));
-        Ok(matches!(record, Some(Record::User(user)) if !user.revoked))
+        let record = |key: &Key| Ok(self.latest(key)?.and_then(|it| Record::from_metadata(&it.metadata)));
+        Ok(person_acting(*user, record)?.is_some())
     }
 
     /// The user's right in the project. `None` if the user has no right or is revoked, if the right is suspended

@@ -1,6 +1,8 @@
 //! A ring's register: its copy of what the catalog has decided. See [`crate::reconciliation`].
 
-use super::schema::{LOST_REMOVALS, Note, REGISTER, REVOKED, RING};
+use super::keys::KnownKey;
+use super::reading::is_full;
+use super::schema::{KEYS, LOST_REMOVALS, Note, REGISTER, RING};
 use super::{Changes, State};
 use crate::limits::PAGE_ITEMS;
 use crate::map::{Fetch, MissingNode, Reader};
@@ -69,16 +71,17 @@ impl State {
 pub(super) fn page(map: &mut Reader<impl Fetch>, part: Register, from: &[u8]) -> Lookup<Found> {
     let mut cursor = map.section(match part {
         Register::Projects => REGISTER,
-        Register::Revocations => REVOKED,
+        Register::Revocations => KEYS,
         Register::LostRemovals => LOST_REMOVALS,
     })?;
     let (mut entries, mut item) = (Vec::new(), cursor.seek(map, from)?);
     while let Some(entry) = item {
-        if entries.len() == PAGE_ITEMS as usize {
+        if is_full(map, entries.len(), PAGE_ITEMS) {
             return Ok(Found::Register { entries, next: Some(entry.key().to_vec()) });
         }
         entries.extend(match part {
             Register::Projects => Some(Registered::Project(entry.decode()?)),
+            Register::Revocations if entry.decode::<KnownKey>()? != KnownKey::Revoked => None,
             Register::Revocations => entry.key().try_into().ok().map(PublicKey).map(Registered::Revocation),
             Register::LostRemovals => Some(Registered::LostRemoval(entry.decode()?)),
         });

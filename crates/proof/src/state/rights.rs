@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::reading::Entries;
-use super::schema::{LOST_REMOVALS, MEMBERS_SINCE, MEMBERSHIPS, Part, REVOKED, WATERMARKS, section};
-use super::{Changes, long_values};
+use super::schema::{LOST_REMOVALS, MEMBERS_SINCE, MEMBERSHIPS, Part, WATERMARKS, section};
+use super::{Changes, keys, long_values};
 use crate::group::Membership;
 use crate::map::MissingNode;
 use crate::removal::Closure;
@@ -50,9 +50,7 @@ pub(super) fn right_while_open(
     if project == ProjectId::CATALOG {
         return Ok(Some(Right::Read));
     }
-    if is_revoked(map, user)? {
-        return Ok(None);
-    }
+    let Some(user) = keys::acts_as(map, project, user)? else { return Ok(None) };
     let grants = section(project, Part::Rights);
     let mut right = map.entry(&grants, &user.0)?;
     if right < Some(Right::Write) {
@@ -64,10 +62,6 @@ pub(super) fn right_while_open(
         }
     }
     Ok(right.filter(|right| *right != Right::Recover))
-}
-
-pub(super) fn is_revoked(map: &mut impl Entries, user: &PublicKey) -> Result<bool, MissingNode> {
-    Ok(map.entry::<()>(REVOKED, &user.0)?.is_some())
 }
 
 impl Changes {

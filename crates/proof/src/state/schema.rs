@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | ring | a [`Note`] | whatever the rules keep there |
 //! | outcomes | expiry, request id | `Outcome` |
-//! | revoked | user | nothing |
+//! | keys | key | `KnownKey` |
 //! | memberships | user | `Groups` |
 //! | a project's rights | user | `Right` |
 //! | a project's rights | nothing | `Closure`, if it has ever been closed |
@@ -62,7 +62,7 @@ use crate::{Hash, ProjectId, PublicKey, RequestKey, ServerId, Time, VersionNumbe
 
 pub(super) const RING: &[u8] = &[0];
 pub(super) const OUTCOMES: &[u8] = &[1];
-pub(super) const REVOKED: &[u8] = &[2];
+pub(super) const KEYS: &[u8] = &[2];
 const PROJECT: u8 = 3;
 pub(super) const SWEEPS: &[u8] = &[4];
 pub(super) const CALLS: &[u8] = &[5];
@@ -181,12 +181,18 @@ pub enum Note {
     Gaps,
     /// In the catalog: the members who have asked it to keep a name, by the hash of the name and their ring.
     NameVouchers(Hash),
+    /// In the catalog: a ticket or a key with which a person can add no device, by the hash of both.
+    Spent(Hash),
 }
 
 impl Note {
     /// For the name whose record has this path.
     pub fn kept_name(path: &str) -> Self {
         Self::KeptName(Hash::of("keel/kept-name/1", &path))
+    }
+
+    pub fn spent(person: PublicKey, key: PublicKey) -> Self {
+        Self::Spent(Hash::of("keel/spent/1", &(person, key)))
     }
 
     pub fn invited(name: &str) -> Self {
@@ -307,6 +313,7 @@ mod tests {
             LossVouchers,
             Gaps,
             NameVouchers(Hash([9; 32])),
+            Spent(Hash([9; 32])),
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -333,6 +340,7 @@ mod tests {
                 LossVouchers => vec![21],
                 Gaps => vec![22],
                 NameVouchers(_) => [&[23][..], &[9; 32]].concat(),
+                Spent(_) => [&[24][..], &[9; 32]].concat(),
             };
             assert_eq!(crate::encode(&note), pinned);
         }

@@ -161,10 +161,12 @@ async fn try_to_create(
             // A private project's creation was cut short before it had a key.
             Some(Right::Own)
                 if is_private
-                    && project.owner == user.key()
+                    && project.owner == user.key_in(project.id)
                     && user.key_holders(project.id).await?.holders.is_empty() => {}
             Some(_) => return found(project).await,
-            None if project.owner != user.key() => fail!(BucketAlreadyExists, "the name is taken"),
+            None if project.owner != user.key_in(project.id) => {
+                fail!(BucketAlreadyExists, "the name is taken")
+            }
             // The user owns the name and has no right yet, so an earlier creation was cut short. It is resumed
             // below.
             None => {}
@@ -190,7 +192,7 @@ async fn try_to_create(
         .await
     {
         Err(Error::NameTaken(_))
-            if client.known_project(&name).is_none_or(|project| project.owner == user.key()) =>
+            if client.known_project(&name).is_none_or(|project| project.owner == user.key_in(project.id)) =>
         {
             fail!(OperationAborted, "another of your requests is creating or deleting the bucket; try again")
         }

@@ -32,7 +32,7 @@ pub struct People {
 
 impl People {
     pub async fn of(keel: &Keel, keys: Vec<PublicKey>) -> Self {
-        Self { me: keel.key(), identities: keel.identities(keys).await }
+        Self { me: keel.person(), identities: keel.identities(keys).await }
     }
 
     pub fn show(&self, key: &PublicKey) -> Markup {
@@ -51,7 +51,7 @@ impl People {
 pub fn person(who: &Identity, me: PublicKey) -> Markup {
     html! {
         @match &who.kind {
-            _ if who.key == me => { "you" }
+            _ if who.person == me => { "you" }
             IdentityKind::User { name: user, revoked } => {
                 (name(user))
                 @if *revoked { " (revoked)" }

@@ -46,7 +46,7 @@ pub async fn lower_right(target: &Target, grant: &Grant) -> Markup {
     let main = html! {
         form.card method="post" action=(target.links().share()) {
             h2 { "Lower the access of " (people.show(&grant.key)) " from " (had) " to " (right) "?" }
-            @if grant.key == target.keel().key() {
+            @if target.keel().is_mine(&grant.key) {
                 p.notice.bad { "You cannot undo this yourself. Only an owner can give your access back." }
             }
             input type="hidden" name="who" value=(grant.key);
@@ -124,7 +124,7 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
             tbody {
                 @for member in &members {
                     tr {
-                        td { (person(&member.who, target.keel().key())) }
+                        td { (person(&member.who, target.keel().person())) }
                         td {
                             span.tag { (label(member)) }
                             @if let Some(right) = by_group.get(&member.who.key) {

@@ -4,6 +4,7 @@ use keel_proof::balance::*;
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::catalog::{Announcement, Invitation, Project, Record, Restoration, User};
 use keel_proof::citation::Citation;
+use keel_proof::device::{Device, DeviceInvitation, Devices};
 use keel_proof::group::{Group, Inviter, Membership};
 use keel_proof::propagation::{News, ProjectChange, Watermark};
 use keel_proof::provided::{Guard, Names, Stamp};
@@ -20,6 +21,12 @@ use crate::samples::*;
 
 const UPLOAD: UploadId = UploadId { begun: TIME, request: 1 };
 const MEMBERSHIP: Membership = Membership { group: PublicKey([7; 32]), user: USER, is_member: true };
+
+fn device() -> Box<Device> {
+    let invitation =
+        DeviceInvitation { person: USER, inviter: USER, ticket: USER, expires: TIME, signature: SIGNATURE };
+    Box::new(Device { invitation, offer: OFFER, label: "label".into(), signature: SIGNATURE })
+}
 
 pub fn pin(pins: &mut Pins) {
     requests(pins);
@@ -135,6 +142,9 @@ fn requests(pins: &mut Pins) {
         Op::ConfirmPlainProjects(proven_order()),
         Op::Delete { condition: Condition::Always }.provided(vec![Guard::NothingBelow("path".into())]),
         Op::ClearName("path".into()),
+        Op::AddDevice(device()),
+        Op::EndDevice(USER),
+        Op::EndPerson(USER),
     ]);
     pins.variants([Guard::Path("path".into(), Condition::Absent), Guard::NothingBelow("path".into())]);
     pins.variants([Names::Any, Names::Tree, Names::Cleared(Stamp(1))]);
@@ -145,6 +155,8 @@ fn requests(pins: &mut Pins) {
         News::Recovered(EPOCH),
         News::Reopens(RING, keel_proof::Era(3)),
         News::Restored(PROJECT, 1),
+        News::Device(device()),
+        News::DeviceEnded { person: USER, key: USER },
     ]);
     pins.structure(Watermark { number: 1, differs: true });
     pins.variants([History::MustBeEmpty, History::Erase, History::Keep]);
@@ -467,6 +479,8 @@ fn administration(pins: &mut Pins) {
         }),
         Record::PrivateByDefault(true),
         Record::Reconciled(Reconciled { passed_over: [RING].into() }),
+        Record::Device(device()),
+        Record::Devices(Devices { person: USER, live: [USER].into(), added: 1, sponsor: Some(USER) }),
     ]);
     let to = vec![NextMember { server: SERVER, site: SITE, identity: USER }];
     pins.variants([

@@ -1,16 +1,18 @@
 //! `keel login` and `keel back-up-key`: getting a profile, and taking its key to another machine.
 
-use std::fs;
 use std::path::PathBuf;
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_admin::Invite;
-use keel_client::{Error, Profile, Recency};
+use keel_client::{Error, Profile, Recency, tidy_name};
+use keel_proof::device::{Device, LABEL_BYTES, MOST_EVER, MOST_LIVE};
 use keel_proof::{DirectoryFile, Document, EpochChange, Refusal, RingId, SecretKey, SiteId, Unreadable};
 
 use crate::commands::files;
 use crate::commands::user::Options;
+use crate::commands::user::device::DeviceInvite;
 use crate::commands::user::exit::usage;
 use crate::commands::user::show::printable;
 use crate::commands::user::user_ctx::site_named;
@@ -28,6 +30,10 @@ pub struct Args {
     /// you, since they could then act as you.
     #[arg(long)]
     backup: bool,
+    /// The file is one that you wrote yourself, with `keel device invite`. This machine becomes a device of yours, under
+    /// this name.
+    #[arg(long, value_name = "NAME", conflicts_with = "backup", value_parser = device_name)]
+    device: Option<String>,
 }
 
 /// Write your key to a file, with which `keel login --backup` sets up another machine, or this one again.
@@ -51,11 +57,28 @@ struct KeyBackup {
     catalog: Vec<EpochChange>,
     site: SiteId,
     seed: [u8; 32],
+    #[borsh(deserialize_with = "unless_absent")]
+    device: Option<Device>,
+}
+
+/// Reads the field that format 4 lacks.
+fn unless_absent(reader: &mut impl io::Read) -> io::Result<Option<Device>> {
+    let mut rest = Vec::new();
+    if reader.read_to_end(&mut rest)? == 0 { Ok(None) } else { borsh::from_slice(&rest) }
+}
+
+fn device_name(text: &str) -> Result<String, String> {
+    let name = tidy_name(text);
+    if (1..=LABEL_BYTES).contains(&name.len()) {
+        Ok(name)
+    } else {
+        Err(format!("a device's name has 1 to {LABEL_BYTES} bytes"))
+    }
 }
 
 impl Document for KeyBackup {
     const KIND: &'static str = "key-backup";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
     const OLDEST_FORMAT: u32 = 3;
 }
 
@@ -79,7 +102,9 @@ pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> 
     let profile = options.profile()?;
     let client = profile.connect()?.client().clone();
     let (directory_file, catalog) = (client.directory().directory_file(), client.catalog_epoch_changes());
-    let backup = KeyBackup { directory_file, catalog, site: profile.site(), seed: profile.key().seed() };
+    let device = profile.device().cloned();
+    let backup =
+        KeyBackup { directory_file, catalog, site: profile.site(), seed: profile.key().seed(), device };
     files::write(file, &backup.to_text())?;
     let [disk, profiles] = [file, profile.folder()].map(|path| rustix::fs::stat(path).map(|it| it.st_dev));
     let remark = if disk == profiles { ", which is on the same disk as your profile" } else { "" };
@@ -92,8 +117,11 @@ pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> 
 
 /// Makes a profile from a backup, without the network. `keel whoami` says whether the key is still enrolled.
 fn restore(backup: &KeyBackup, options: &Options) -> Result<()> {
-    let profile =
+    let mut profile =
         pin(&backup.directory_file, Some(backup.site), Some(SecretKey::from_seed(backup.seed)), options)?;
+    if let Some(device) = &backup.device {
+        profile = profile.become_device(device.clone())?;
+    }
     let user = profile.connect()?;
     user.client().follow(RingId::CATALOG, &backup.catalog).context("the backup is damaged")?;
     profile.remember(&user)?;
@@ -101,7 +129,51 @@ fn restore(backup: &KeyBackup, options: &Options) -> Result<()> {
     Ok(())
 }
 
+/// Adds the profile's key to the person who wrote the invitation. It is safe to do again.
+async fn join(invite: &DeviceInvite, label: &str, options: &Options) -> Result<()> {
+    let profile = pin(&invite.directory_file, Some(invite.site), None, options)?;
+    let user = profile.connect()?;
+    user.client().follow(RingId::CATALOG, &invite.catalog).context("the invitation is damaged")?;
+    let device = match user.device(user.key(), Recency::Fresh).await? {
+        Some(added) if added.invitation == invite.invitation => added,
+        _ => {
+            Device::new(invite.invitation, &SecretKey::from_seed(invite.ticket), profile.key(), label.into())
+        }
+    };
+    let added = user.add_device(&device).await;
+    let folder = profile.folder().display();
+    let failure = match &added {
+        Err(Error::Refused(Refusal::Outdated)) => {
+            "the invitation is used or has expired, or the device that made it has ended; make another".into()
+        }
+        Err(Error::Refused(Refusal::Denied)) => {
+            format!(
+                "the key in {folder} is or was someone's already; use another KEEL_HOME, or move that folder away"
+            )
+        }
+        Err(Error::Refused(Refusal::Quota)) => {
+            format!(
+                "a person has at most {MOST_LIVE} devices, and {MOST_EVER} in all time; see `keel device rm`"
+            )
+        }
+        _ => "cannot add this device; run this again".into(),
+    };
+    let missed = added.context(failure)?;
+    let user = user.of_person(device.person());
+    let profile = profile.become_device(device)?;
+    let who = &user.identities([user.person()]).await[&user.person()];
+    profile.remember(&user)?;
+    say!(
+        "This machine now acts as {who}. A private project opens here once an owner shares it with key {}.",
+        user.key()
+    );
+    Ok(keel::raw::require_all_rings(missed)?)
+}
+
 pub async fn run(args: &Args, options: &Options) -> Result<()> {
+    if let Some(label) = &args.device {
+        return join(&files::read(&args.file)?, label, options).await;
+    }
     if args.backup {
         return restore(&files::read(&args.file)?, options);
     }
@@ -115,6 +187,13 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
             "{} is no invitation. It holds a key, with which whoever made the file could act as you and read your \
              private projects. If someone sent it to you, delete it and tell the administrators. Only if you wrote it \
              yourself, with `keel back-up-key`, add --backup",
+            args.file.display()
+        ));
+    }
+    if !matches!(DeviceInvite::from_text(&text), Err(Unreadable::Kind(_))) {
+        return usage(format!(
+            "{} would make this machine a device of whoever wrote it, and all that you save would be theirs. Only if you \
+             wrote it yourself, with `keel device invite`, add --device NAME",
             args.file.display()
         ));
     }
@@ -150,6 +229,12 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
         "You are enrolled as {}. Try `keel project ls`, and keep your key safe with `keel back-up-key FILE`.",
         printable(&enrolled.name)
     );
+    if let Some(group) = user.devices_of(user.person(), Recency::NEVER_BACKWARD).await?.sponsor {
+        let group = &user.identities([group]).await[&group];
+        say!(
+            "You were invited by {group}. Its managers can end all your devices, and with them all your rights."
+        );
+    }
     Ok(keel::raw::require_all_rings(missed)?)
 }
 

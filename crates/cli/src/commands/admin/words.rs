@@ -185,6 +185,8 @@ pub fn record(directory: &Directory, record: &Record) -> String {
             group.name,
             group.invitations
         ),
+        Record::Device(it) => format!("make key {} a device of key {}", it.key(), it.person()),
+        Record::Devices(it) => format!("change the devices of key {}", it.person),
         Record::Membership(it) => {
             format!(
                 "put key {} {} the group with key {}",

@@ -23,6 +23,7 @@ pub async fn run(user_ctx: &UserCtx) -> Result<()> {
         eprintln!("nothing that you have seen is lost");
     }
     user_ctx.show(lines)?;
+    let added = super::ended_rights::add_device_again(user_ctx).await;
     // A loss that has been accepted is never reported again, so a ring that is down must not put these off.
     let rights = async {
         // She may have lowered her own right, and needs it to put a keyring back.
@@ -30,6 +31,7 @@ pub async fn run(user_ctx: &UserCtx) -> Result<()> {
         (restored, super::ended_rights::end_again(user_ctx).await)
     };
     let ((restored, ended), retired) = tokio::join!(rights, user.retire_lost_snapshots());
+    added.context("the catalog may have lost this device, so run this again")?;
     ended.context("someone whom you removed may have her right back, so run this again")?;
     restored
         .context("a private project may be back under a key that a removed member has, so run this again")?;

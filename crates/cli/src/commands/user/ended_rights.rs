@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use keel_client::{EndedRight, Error, PlaceOfRight, Recency, User};
+use keel_proof::catalog::{Record, user_key};
 use keel_proof::group::Membership;
 use keel_proof::{Key, Op, ProjectId, Refusal};
 
@@ -25,7 +26,7 @@ pub async fn end_again(user_ctx: &UserCtx) -> Result<()> {
         }
     }
     // She needs her own rights for the rest, and may have one through a group.
-    notes.sort_by_key(|it| (it.member == user.key(), matches!(it.place, PlaceOfRight::Group(_)), it.at));
+    notes.sort_by_key(|it| (is_herself(it, user), !matches!(it.place, PlaceOfRight::Project(_)), it.at));
     let mut unavailable = Vec::new();
     for ended in notes {
         if unavailable.contains(&ended.place) {
@@ -38,6 +39,51 @@ pub async fn end_again(user_ctx: &UserCtx) -> Result<()> {
         result = result.and(repeated);
     }
     result
+}
+
+fn is_herself(ended: &EndedRight, user: &User) -> bool {
+    match ended.place {
+        PlaceOfRight::Project(project) => ended.member == user.key_in(project),
+        PlaceOfRight::OwnDevices => ended.member == user.key(),
+        PlaceOfRight::Group(_) | PlaceOfRight::Cluster => ended.member == user.person(),
+    }
+}
+
+/// Adds the profile's own device again, if a recovery of the catalog has lost it. It needs that for all else.
+pub async fn add_device_again(user_ctx: &UserCtx) -> Result<()> {
+    let Some(device) = user_ctx.profile.device() else { return Ok(()) };
+    if user_ctx.user.device(device.key(), Recency::Fresh).await?.is_none() {
+        keel::raw::require_all_rings(user_ctx.user.add_device(device).await?)?;
+        eprintln!("a recovery had lost this device; it is one of yours again");
+    }
+    Ok(())
+}
+
+/// For a device or a person that this profile has ended.
+async fn end_keys_again(ended: &EndedRight, user: &User) -> Result<()> {
+    let key = ended.member;
+    let missed = if ended.place == PlaceOfRight::Cluster {
+        let record = user.record(user_key(&key), Recency::Fresh).await?;
+        if !matches!(record, Some(Record::User(person)) if !person.revoked) {
+            return Ok(());
+        }
+        user.end_person(key).await
+    } else {
+        let is_live = user.devices_of(user.person(), Recency::Fresh).await?.live.contains(&key);
+        // If the catalog has lost the device too, it could add itself again.
+        if !is_live && (key == user.person() || user.device(key, Recency::Fresh).await?.is_some()) {
+            return Ok(());
+        }
+        user.end_device(key).await
+    };
+    match missed {
+        Err(Error::Refused(Refusal::Denied | Refusal::Invalid)) => pass_on(ended, user, "has").await,
+        missed => {
+            keel::raw::require_all_rings(missed?)?;
+            eprintln!("a recovery had lost the end of key {key:.8}; it is ended again");
+        }
+    }
+    Ok(())
 }
 
 fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
@@ -56,6 +102,7 @@ async fn pass_on(ended: &EndedRight, user: &User, has: &str) {
     let who = &user.identities([ended.member]).await[&ended.member];
     let (place, keeper) = match ended.place {
         PlaceOfRight::Group(group) => (user.identities([group]).await[&group].to_string(), "a manager"),
+        PlaceOfRight::OwnDevices | PlaceOfRight::Cluster => ("the cluster".into(), "the administrators"),
         PlaceOfRight::Project(id) => {
             let known = user.client().known_projects().into_iter().find(|it| it.id == id);
             (known.map_or("a project".into(), |it| format!("keel://{}", printable(&it.name))), "an owner")
@@ -69,18 +116,19 @@ async fn pass_on(ended: &EndedRight, user: &User, has: &str) {
 
 async fn repeat(ended: &EndedRight, user: &User) -> Result<()> {
     let (project, op, is_back) = match ended.place {
+        PlaceOfRight::OwnDevices | PlaceOfRight::Cluster => return end_keys_again(ended, user).await,
         PlaceOfRight::Group(group) => {
             let op = Op::SetMember(Membership { group, user: ended.member, is_member: false });
             (ProjectId::CATALOG, op, user.is_member(group, ended.member).await? == Some(true))
         }
         PlaceOfRight::Project(project) => {
             let is_back = match user.members(project, Recency::Fresh).await {
-                Err(Error::Denied) if ended.right.is_none() && ended.member != user.key() => {
+                Err(Error::Denied) if ended.right.is_none() && !is_herself(ended, user) => {
                     pass_on(ended, user, "may have").await;
                     false
                 }
                 // She is no owner now, and must say what she knows before an owner confirms the members.
-                Err(Error::Refused(Refusal::Unconfirmed)) if ended.member != user.key() => {
+                Err(Error::Refused(Refusal::Unconfirmed)) if !is_herself(ended, user) => {
                     pass_on(ended, user, "may have").await;
                     false
                 }
@@ -103,8 +151,8 @@ async fn repeat(ended: &EndedRight, user: &User) -> Result<()> {
         saved => saved?,
     };
     match ended.place {
-        PlaceOfRight::Group(_) => keel::raw::require_all_rings(user.spread_news().await?)?,
         PlaceOfRight::Project(_) => user.await_rings(project).await?,
+        _ => keel::raw::require_all_rings(user.spread_news().await?)?,
     }
     let who = &user.identities([ended.member]).await[&ended.member];
     eprintln!("a recovery had given {who} back a right that you took away; it is taken away again");

@@ -11,6 +11,7 @@ use keel_proof::group::Group;
 use keel_proof::{Document, Invalid, PublicKey};
 use serde_json::json;
 
+use super::consent::{Consent, Script};
 use super::show::{Line, date, printable};
 use super::user_ctx::UserCtx;
 use crate::commands::{files, typed};
@@ -29,6 +30,13 @@ pub enum Command {
     Add(Member),
     /// As its manager, remove a user from a group, or withdraw an invitation.
     Remove(Member),
+    /// As its manager, end all the devices of someone whom the group enrolled, when she leaves. That cannot be undone.
+    EndDevices {
+        #[command(flatten)]
+        member: Member,
+        #[command(flatten)]
+        consent: Consent,
+    },
     /// As its manager, write a file with which one new user can run `keel login`, and join the group.
     #[command(after_help = "Example:
   keel group invite ocean-lab alice    enrols alice@ocean-lab")]
@@ -63,6 +71,7 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
         Command::Members { group } => members(user_ctx, group).await,
         Command::Add(member) => add(user_ctx, member).await,
         Command::Remove(member) => remove(user_ctx, member).await,
+        Command::EndDevices { member, consent } => end_devices(user_ctx, member, consent).await,
         Command::Invite(invitee) => invite(user_ctx, invitee).await,
     }
 }
@@ -127,6 +136,19 @@ async fn remove(user_ctx: &UserCtx, member @ Member { group, user }: &Member) ->
     }])
 }
 
+async fn end_devices(user_ctx: &UserCtx, Member { group, user }: &Member, consent: &Consent) -> Result<()> {
+    let name = printable(user);
+    let what = format!(
+        "this ends every key of {name} for good, and with them her rights in all projects, her own too"
+    );
+    consent.ask(user_ctx, &what, Script::IsRefused)?;
+    let key = user_ctx.keel.group(group).await?.end_devices_of(user).await?;
+    user_ctx.show([Line {
+        text: format!("all devices of {name} have ended"),
+        json: json!({ "group": group, "user": key.to_string(), "outcome": "ended" }),
+    }])
+}
+
 impl Member {
     fn line(&self, relation: &str, key: PublicKey, is_member: bool) -> Line {
         Line {
@@ -148,7 +170,7 @@ async fn invite(user_ctx: &UserCtx, args: &Invitee) -> Result<()> {
     let file = file.display().to_string();
     let expires = date(expires);
     user_ctx.show([Line {
-        text: format!("Send {file} to {name} privately. `keel login` takes it once, until {expires}."),
+        text: format!("Send {file} to {name} privately. `keel login` takes it once, until {expires}, and tells her that your group can end her devices."),
         json: json!({ "name": name, "file": file, "expires": expires }),
     }])
 }

@@ -8,6 +8,7 @@ mod certificate;
 mod citation;
 mod consent;
 mod cp;
+pub mod device;
 mod diff;
 mod du;
 mod elsewhere;
@@ -77,6 +78,8 @@ pub enum Command {
     Unshare(share::Unshare),
     #[command(subcommand)]
     Group(group::Command),
+    #[command(subcommand)]
+    Device(device::Command),
     /// Go on after Keel has said that work which you had seen is lost.
     ///
     /// It asks each ring that you have used, and forgets only what a ring proves that it no longer has. It names the
@@ -97,6 +100,7 @@ impl Command {
             Project(
                 project::Command::Ls | project::Command::Show { .. } | project::Command::Members { .. },
             ) => false,
+            Device(command) => matches!(command, device::Command::Rm { .. }),
             Sync(_) | Publish(_) | Mv(_) | Rm(_) | Restore(_) => true,
             _ => matches!(self, Snapshot(_) | Project(_) | Share(_) | Unshare(_) | Group(_)),
         }
@@ -145,6 +149,7 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
         Command::Share(args) => share::share(&user_ctx, args).await,
         Command::Unshare(args) => share::unshare(&user_ctx, args).await,
         Command::Group(command) => group::run(&user_ctx, command).await,
+        Command::Device(command) => device::run(&user_ctx, command).await,
         Command::AcceptLoss => accept_loss::run(&user_ctx).await,
         Command::Whoami => whoami::run(&user_ctx).await,
         Command::Find(_) => exit::usage(elsewhere::FIND),

@@ -164,7 +164,7 @@ pub async fn list_readable(user_ctx: &UserCtx) -> Result<()> {
 
 async fn list(user_ctx: &UserCtx, projects: Vec<Project>) -> Result<()> {
     let founders = user_ctx.keel.identities(projects.iter().map(|project| project.owner).collect()).await;
-    let founder = |key| if key == user_ctx.keel.key() { "you".into() } else { founders[&key].to_string() };
+    let founder = |key| if user_ctx.keel.is_mine(&key) { "you".into() } else { founders[&key].to_string() };
     user_ctx.show(projects.iter().map(|project| line(user_ctx, project, &founder(project.owner))))
 }
 

@@ -17,14 +17,20 @@ pub async fn run(user_ctx: &UserCtx) -> Result<()> {
         Ok(None) => (None, "not enrolled"),
         Err(_) => (None, "unknown: the catalog did not answer"),
     };
+    let device = user_ctx.profile.device().map(|device| printable(&device.label));
+    let on_device = device.map(|label| format!(", on {label}")).unwrap_or_default();
     let text = show::table(&[
-        ("user", name.as_ref().map_or(standing.into(), |name| format!("{} ({standing})", printable(name)))),
+        (
+            "user",
+            name.as_ref()
+                .map_or(standing.into(), |name| format!("{} ({standing}){on_device}", printable(name))),
+        ),
         ("key", key.clone()),
         ("site", site.clone()),
         ("cluster", format!("{} ({})", directory.founding.name, directory.cluster)),
         ("profile", folder.clone()),
     ]);
     let cluster = directory.cluster.to_string();
-    let json = json!({ "name": name, "standing": standing, "key": key, "site": site, "cluster": cluster, "profile": folder });
+    let json = json!({ "name": name, "standing": standing, "key": key, "person": user_ctx.keel.person().to_string(), "site": site, "cluster": cluster, "profile": folder });
     user_ctx.show([Line { text, json }])
 }

@@ -96,7 +96,7 @@ impl User {
 
     /// Whether this user made this very record. A restored one names the project's creator too, whoever restored it.
     pub(super) fn has_named(&self, project: &Project) -> bool {
-        project.owner == self.key() && project.restored.is_none()
+        project.owner == self.key_in(project.id) && project.restored.is_none()
     }
 
     /// ⚠ Binds the project's name to it, unless the name means another project to this user. Claiming the name for a new

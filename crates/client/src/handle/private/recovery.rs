@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use keel_proof::catalog::user_key;
+use keel_proof::catalog::{device_key, user_key};
 use keel_proof::{Key, KeyRange, Op, Outcome, ProjectId, PublicKey, Refusal, Right, SecretKey};
 
 use super::members::{ATTEMPTS, KeyHolders};
@@ -71,13 +71,15 @@ impl User {
 
     /// Has the recovery key give this user an owner's right (rule W25).
     async fn become_owner(&self, project: ProjectId, recovery_key: &SecretKey) -> Result<(), Error> {
-        if !matches!(self.identify(self.key()).await?, IdentityKind::User { revoked: false, .. }) {
+        let heir = self.identify(self.key()).await?;
+        if !matches!(heir.kind, IdentityKind::User { revoked: false, .. }) {
             return Err(PrivacyError::HeirNotEnrolled.into());
         }
+        let record = if heir.person == heir.key { user_key(&heir.key) } else { device_key(&heir.key) };
         let rescuer = self.client.user(SecretKey::from_seed(recovery_key.seed()));
         let rescuer = User { patience: self.patience, ..rescuer };
         for _ in 0..ATTEMPTS {
-            let mut enrolment = Box::new(self.prove(user_key(&self.key()), Recency::Fresh).await?);
+            let mut enrolment = Box::new(self.prove(record.clone(), Recency::Fresh).await?);
             for op in enrolment.answer.take_early_epoch_changes() {
                 self.decide(project, op).await?.saved()?;
             }

@@ -6,6 +6,7 @@ use serde_json::json;
 
 use crate::commands::user::address::project_name;
 use crate::commands::user::consent::{Consent, Script};
+use crate::commands::user::device::describe;
 use crate::commands::user::exit::note;
 use crate::commands::user::show::Line;
 use crate::commands::user::user_ctx::UserCtx;
@@ -62,6 +63,11 @@ fn show(list: &MemberList) {
         note!("{}  {:<5}  {who}", who.key, format!("{right:?}").to_lowercase());
         for person in list.groups.get(&who.key).into_iter().flatten() {
             note!("{}           {person}, in {who}", person.key);
+        }
+    }
+    for (person, devices) in &list.devices {
+        for device in devices {
+            note!("{}  (a device of {person:.8})", describe(device));
         }
     }
     for (who, role) in &list.dropped {

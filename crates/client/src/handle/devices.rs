@@ -1,0 +1,137 @@
+//! A person's devices (rule W27). Like a membership, a change takes effect in a ring once that ring has imported it.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::try_join_all;
+use keel_proof::catalog::{Record, device_key, devices_key};
+use keel_proof::device::{Device, DeviceInvitation, Devices, INVITATION_LIFETIME};
+use keel_proof::{Key, Op, ProjectId, PublicKey, SecretKey, Time};
+
+use super::groups::MissedRings;
+use super::{Pick, PlaceOfRight, User};
+use crate::{Error, Recency};
+
+/// One of a person's live keys.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LiveDevice {
+    pub key: PublicKey,
+    /// `None` for her first key.
+    pub added: Option<Addition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Addition {
+    /// It is not escaped, and may hold any character.
+    pub label: String,
+    /// The device that invited it.
+    pub inviter: PublicKey,
+    pub time: Time,
+}
+
+impl User {
+    /// The key that names this user's person. It is her own key, unless she is a device that was added.
+    pub fn person(&self) -> PublicKey {
+        self.person
+    }
+
+    /// The same key, as a device of this person. Only the rings decide whether it is one.
+    pub fn of_person(self, person: PublicKey) -> Self {
+        Self { person, ..self }
+    }
+
+    /// The key by which this project's rights name this user.
+    pub fn key_in(&self, project: ProjectId) -> PublicKey {
+        project.knows_as(self.person, self.key())
+    }
+
+    /// Signs an invitation for one more device of this person, and returns it with its ticket.
+    pub fn invite_device(&self) -> (DeviceInvitation, SecretKey) {
+        let ticket = keel_net::random_key();
+        let cluster = self.client.directory().cluster;
+        let expires = keel_net::now() + INVITATION_LIFETIME;
+        let secret = self.session.secret();
+        (DeviceInvitation::new(cluster, self.person, secret, ticket.public(), expires), ticket)
+    }
+
+    /// Has the catalog add this device, unless it has, and tells every ring.
+    pub async fn add_device(&self, device: &Device) -> Result<MissedRings, Error> {
+        if self.device(device.key(), Recency::Fresh).await?.as_ref() != Some(device) {
+            self.ask_catalog(Op::AddDevice(Box::new(device.clone()))).await?;
+        }
+        self.spread_news().await
+    }
+
+    /// Ends one of this person's devices, and tells every ring.
+    pub async fn end_device(&self, key: PublicKey) -> Result<MissedRings, Error> {
+        self.end(PlaceOfRight::OwnDevices, key, Op::EndDevice(key)).await
+    }
+
+    /// As a manager of the group that enrolled her, ends all of this person's devices, and tells every ring.
+    pub async fn end_person(&self, person: PublicKey) -> Result<MissedRings, Error> {
+        self.end(PlaceOfRight::Cluster, person, Op::EndPerson(person)).await
+    }
+
+    async fn end(&self, place: PlaceOfRight, key: PublicKey, op: Op) -> Result<MissedRings, Error> {
+        let header = self.ask_catalog(op).await?;
+        let noted = self.note_rights(place, vec![(key, None)], &header).await;
+        let missed = self.spread_news().await?;
+        self.outlast_reviews().await?;
+        noted.map(|()| missed)
+    }
+
+    async fn ask_catalog(&self, op: Op) -> Result<keel_proof::Header, Error> {
+        let decided = self.submit(&self.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?;
+        decided.saved()?;
+        Ok(decided.certificate.header.clone())
+    }
+
+    /// The catalog's record of a key that was added to a person. It may have ended since.
+    pub async fn device(&self, key: PublicKey, recency: Recency) -> Result<Option<Device>, Error> {
+        let Some(Record::Device(device)) = self.record(device_key(&key), recency).await? else {
+            return Ok(None);
+        };
+        self.verifier().device(self.client.directory().cluster, &device).map_err(Error::Invalid)?;
+        Ok(Some(*device))
+    }
+
+    pub async fn devices_of(&self, person: PublicKey, recency: Recency) -> Result<Devices, Error> {
+        match self.record(devices_key(&person), recency).await? {
+            Some(Record::Devices(devices)) => Ok(devices),
+            _ => Ok(Devices::first_of(person)),
+        }
+    }
+
+    /// A person's live devices, oldest first.
+    pub async fn live_devices(&self, person: PublicKey, recency: Recency) -> Result<Vec<LiveDevice>, Error> {
+        let keys = self.devices_of(person, recency).await?.live;
+        let additions = try_join_all(keys.iter().map(|key| self.addition_of(*key))).await?;
+        let mut all =
+            Vec::from_iter(keys.into_iter().zip(additions).map(|(key, added)| LiveDevice { key, added }));
+        all.sort_by_key(|device| device.added.as_ref().map(|added| added.time));
+        Ok(all)
+    }
+
+    /// The devices of each of these people who has ever added one.
+    pub(super) async fn added_devices(
+        &self,
+        people: Vec<PublicKey>,
+    ) -> Result<BTreeMap<PublicKey, Vec<LiveDevice>>, Error> {
+        let user = self.since_now();
+        let mut all = BTreeMap::new();
+        for person in people {
+            let devices = user.live_devices(person, Recency::Fresh).await?;
+            if devices.iter().any(|device| device.added.is_some()) {
+                all.insert(person, devices);
+            }
+        }
+        Ok(all)
+    }
+
+    async fn addition_of(&self, key: PublicKey) -> Result<Option<Addition>, Error> {
+        // The list has raised this user's floor, so any age will do.
+        let found = self.stat(&device_key(&key), Pick::Latest, Recency::NEVER_BACKWARD).await?;
+        let Some(version) = found.as_ref() else { return Ok(None) };
+        let Some(Record::Device(device)) = Record::from_metadata(&version.metadata) else { return Ok(None) };
+        Ok(Some(Addition { label: device.label, inviter: device.invitation.inviter, time: version.time }))
+    }
+}

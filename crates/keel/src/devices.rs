@@ -1,0 +1,93 @@
+//! A person's devices: each has a key of its own, and all have her rights.
+
+use keel_client::{Error as Cause, LiveDevice, Recency, printable};
+use keel_proof::device::DeviceInvitation;
+use keel_proof::{EpochChange, PublicKey, Refusal, SecretKey};
+
+use crate::raw::require_all_rings;
+use crate::{Error, Keel, Result};
+
+/// The fewest digits of a key that name a device.
+const SHORTEST_KEY: usize = 8;
+
+/// What another machine needs in order to become one of this person's devices.
+#[non_exhaustive]
+pub struct InvitedDevice {
+    /// Whose device it will be, and until when it can join.
+    pub invitation: DeviceInvitation,
+    /// The secret with which it joins, once.
+    pub ticket: SecretKey,
+    /// The catalog's epoch chain, so that it never trusts members that have been replaced.
+    pub catalog: Vec<EpochChange>,
+}
+
+impl Keel {
+    /// The key that names the user, whichever of her devices this is. It was her first.
+    pub fn person(&self) -> PublicKey {
+        self.0.user.person()
+    }
+
+    /// Whether this is the key of this device, or the one that names its person.
+    pub fn is_mine(&self, key: &PublicKey) -> bool {
+        [self.key(), self.person()].contains(key)
+    }
+
+    /// The user's live devices, oldest first.
+    pub async fn devices(&self) -> Result<Vec<LiveDevice>> {
+        Ok(self.0.remembering(self.0.user.live_devices(self.person(), self.0.recency)).await?)
+    }
+
+    /// Invites one more device. Whoever has the result can become this user, once, within an hour.
+    pub async fn invite_device(&self) -> Result<InvitedDevice> {
+        let user = &self.0.user;
+        let check =
+            async { tokio::try_join!(user.enrolment(Recency::Fresh), user.client().refresh_layout()) };
+        if self.0.remembering(check).await?.0.is_none_or(|it| it.revoked) {
+            return Err(not_live());
+        }
+        let (invitation, ticket) = user.invite_device();
+        Ok(InvitedDevice { invitation, ticket, catalog: user.client().catalog_epoch_changes() })
+    }
+
+    /// The key of the user's device that has this name, or whose key begins so. A whole key may be of one that has ended.
+    pub async fn device_named(&self, name: &str) -> Result<PublicKey> {
+        let user = &self.0.user;
+        let mut devices = self.0.remembering(user.live_devices(self.person(), Recency::Fresh)).await?;
+        if let Ok(key) = name.parse::<PublicKey>() {
+            let added = self.0.remembering(user.device(key, Recency::Fresh)).await?;
+            if added.map_or(key, |it| it.person()) == self.person() {
+                return Ok(key);
+            }
+        }
+        devices.retain(|device| {
+            device.added.as_ref().is_some_and(|added| added.label == name)
+                || name.len() >= SHORTEST_KEY && device.key.to_string().starts_with(name)
+        });
+        let name = printable(name);
+        match devices.as_slice() {
+            [device] => Ok(device.key),
+            [] => Err(Error::not_found(format!("you have no device {name}; see `keel device ls`"))),
+            _ => Err(Error::usage(format!("several of your devices are {name}; give the key instead"))),
+        }
+    }
+
+    /// Ends one of the user's devices for good, in every ring. She keeps her rights, and must keep a device.
+    pub async fn end_device(&self, key: PublicKey) -> Result<()> {
+        let end = async {
+            match self.0.user.end_device(key).await {
+                Ok(missed) => require_all_rings(missed),
+                Err(Cause::Refused(Refusal::Denied)) => Err(not_live()),
+                Err(cause @ Cause::Refused(Refusal::Invalid)) => {
+                    Err(Error::from(cause).saying("that is your last device, so it stays; add another first"))
+                }
+                Err(cause) => Err(cause.into()),
+            }
+        };
+        self.0.updating(end).await
+    }
+}
+
+fn not_live() -> Error {
+    Error::from(Cause::Refused(Refusal::Denied))
+        .saying("this key is not enrolled, or has been ended or revoked; see `keel whoami`")
+}
