@@ -156,7 +156,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [The long campaigns](long-campaigns.md): seeds, fuzzers, and planted bugs in one build
 - [What the storms of restores found](storms-of-restores.md): a forgotten certificate, and a runbook step that lost saves
 - [A log that lapses](a-log-that-lapses.md): why a quorum that was given up confirms nothing, and what `recover` waits for
-- [Older bytes](older-bytes.md): what a member keeps while it lacks a file's latest version
+- [Older bytes](older-bytes.md): what a member keeps while it lacks any file's latest version, and why it no longer asks what replaced what
 - [Salvaging a folder](salvaging-a-folder.md): reading a backup that no server can start on
 - [Versions without bytes](versions-without-bytes.md): what a listed version proves after a recovery
 - [A feed without a log](a-feed-without-a-log.md): following changes by the map's serial numbers, and two holes that a model found

@@ -1,15 +1,15 @@
-# FS15a: members that lose a version's bytes free the one before, if it has just expired
+# FS15a: members that lost a version's bytes freed the one before, if it had just expired
 
-**State:** open
+**State:** fixed
 
 ## Cause
 
-A member forgets a fallback once it has the next version whole. If it loses that afterwards, and the older has left the state by the time it finds out, nothing names the older bytes.
+A member forgot a fallback once it had the next version whole. If it lost that afterwards, nothing named the older bytes.
 
 ## Fix
 
-None. It would take a note for every replaced version until the sweep, and a check of the newer bytes before each is freed: see [older bytes](../older-bytes.md).
+A note now lasts until the pass that frees its bytes: see [older bytes](../older-bytes.md).
 
 ## Tests
 
-`members_that_all_lose_a_versions_bytes_keep_the_one_before_it_that_has_just_expired` in `sim/tests/seats/fallbacks.rs`, which is expected to fail.
+`members_that_all_lose_a_versions_bytes_keep_the_one_before_it_that_has_just_expired` in `sim/tests/seats/fallbacks.rs`.

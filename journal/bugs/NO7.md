@@ -1,6 +1,6 @@
 # NO7: a version that was erased long before it was due was kept
 
-**State:** fixed, but for [FU3a](FU3a.md). A model found it, trying to break rule F10.
+**State:** fixed. The guess has since given way to a record of erasures ([FU3a](FU3a.md)). A model found it, trying to break rule F10.
 
 ## Cause
 

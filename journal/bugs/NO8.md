@@ -1,15 +1,15 @@
-# NO8: a file that was moved to another project gets no fallback
+# NO8: a file that was moved to another project got no fallback
 
-**State:** open. A model found it, trying to break rule F10. Before [that rule](../older-bytes.md), a restored member set such a version aside.
+**State:** fixed, but for [NO8a](NO8a.md). A model found it, trying to break rule F10.
 
 ## Cause
 
-A move between projects or rings is a copy and a delete. A deleted file's fallback is noted only if its own ring lacks content, and stays only while its own project does. The loss shows elsewhere, perhaps on other servers.
+A move between projects or rings is a copy and a delete. A deleted file's fallback stayed only while its own project lacked content.
 
 ## Fix
 
-None. A delete would have to say where the file went, and the member would have to ask that ring for its bytes. Keeping every deleted file's version after a recovery would have no end.
+A fallback stays while any ring on that server lacks a later file's bytes: see [older bytes](../older-bytes.md).
 
 ## Tests
 
-`audit/bugs/NO8.sh`, which is expected to fail.
+`a_version_stays_if_the_next_was_moved_to_another_ring` in `sim/tests/seats/fallbacks.rs`.

@@ -1,15 +1,15 @@
 //! Backfill: fetching the content of saves that were certified on other members' receipts.
 //!
 //! A save needs receipts from only 2f+1 members, so the other f may not have its content when its block becomes
-//! final. Until they have, the version that it replaced is a fallback (rule F10).
+//! final.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Fallback, Instant, Lease, Owner, Snapshot, Write};
+use keel_machine::{Action, Instant, Lease, Owner, Snapshot};
 use keel_proof::content::{Content, Visited};
-use keel_proof::{Block, Hash, ProjectId, RingId, Time};
+use keel_proof::{Block, ProjectId, RingId, Time};
 
 use crate::ctx::Ctx;
 use crate::gather::{Budget, Failure, Gap, Gathering, Options, Progress};
@@ -39,24 +39,16 @@ type Group = (RingId, u64);
 
 #[derive(Default)]
 pub struct Backfill {
-    /// Each save has the id of its fallback, and the time at which it was queued.
-    queued: VecDeque<(RingId, ProjectId, Content, Owner, Option<Hash>, Instant)>,
-    gatherings: Vec<(Group, Gathering, Option<Hash>, Instant)>,
+    /// Each save has its ring's time when it became final, and ours.
+    queued: VecDeque<(RingId, ProjectId, Content, Owner, Time, Instant)>,
+    gatherings: Vec<(Group, Gathering, Time, Instant)>,
     visited: BTreeMap<Group, Visited>,
     next_tick: Instant,
 }
 
 impl Backfill {
     /// Queues the large content that these final blocks saved. Returns false if there was no room for all of it.
-    /// `before` is the ring's previous snapshot.
-    pub fn queue(
-        &mut self,
-        now: Instant,
-        before: Option<&Snapshot>,
-        snapshot: &Snapshot,
-        blocks: &[Arc<Block>],
-        out: &mut Vec<Action>,
-    ) -> bool {
+    pub fn queue(&mut self, now: Instant, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> bool {
         let mut has_room = true;
         let entries = blocks.iter().flat_map(|block| &block.batch.entries);
         for request in entries.map(|entry| &entry.signed.request) {
@@ -67,16 +59,13 @@ impl Backfill {
             if matches!(outcome, Ok(Some(outcome)) if !outcome.is_applied()) {
                 continue;
             }
-            let fallback =
-                before.and_then(|it| Fallback::replaced_by(content, &request.key, it, &snapshot.state));
-            let id = fallback.as_ref().map(Fallback::id);
-            out.extend(fallback.map(|it| Action::Write(Write::KeepFallback(it.into()))));
             if self.queued.len() == QUEUED {
                 has_room = false;
                 continue;
             }
             let saver = Owner::new(&request.author, keel_wire::chunks::file_tag(&request.key.path));
-            self.queued.push_back((snapshot.ring(), request.key.project, content, saver, id, now));
+            let time = snapshot.certificate.header.time;
+            self.queued.push_back((snapshot.ring(), request.key.project, content, saver, time, now));
         }
         has_room
     }
@@ -89,7 +78,7 @@ impl Backfill {
         }
         self.next_tick = now + TICK;
         while self.gatherings.len() < AT_ONCE
-            && let Some((ring, project, content, saver, fallback, queued)) = self.queued.pop_front()
+            && let Some((ring, project, content, saver, time, queued)) = self.queued.pop_front()
         {
             // A reconciliation pass may have gone by this file before the version was saved. The lease keeps that
             // pass from collecting the chunks.
@@ -102,19 +91,15 @@ impl Backfill {
             let group = group_of(ring, ctx);
             self.gatherings.extend(
                 Gathering::new(ring, project, content, options)
-                    .map(|gathering| (group, gathering, fallback, queued)),
+                    .map(|gathering| (group, gathering, time, queued)),
             );
         }
         let steps = STEPS.min(STEPS_IN_ALL / self.gatherings.len().max(1));
-        self.gatherings.retain_mut(|(group, gathering, fallback, _)| {
+        self.gatherings.retain_mut(|(group, gathering, ..)| {
             let visited = self.visited.entry(*group).or_default();
             match gathering.advance(now, &mut Budget::of(steps), visited, ctx, out) {
-                Ok(Progress::Complete) => {
-                    out.extend(fallback.map(|id| Action::Write(Write::DropFallback(id))));
-                    false
-                }
                 Ok(Progress::Waiting | Progress::OutOfSteps) => true,
-                Err(Failure::Malformed(_)) => false,
+                Ok(Progress::Complete) | Err(Failure::Malformed(_)) => false,
                 Err(failure) => {
                     failed.push((gathering.ring, gathering.gap(&failure)));
                     false
@@ -138,6 +123,12 @@ impl Backfill {
             || self.queued.iter().any(|(of, ..)| *of == ring)
     }
 
+    /// The earliest time of a state whose saves are not all gathered.
+    pub fn oldest(&self) -> Option<Time> {
+        let begun = self.gatherings.iter().map(|(_, _, time, _)| *time);
+        begun.chain(self.queued.iter().map(|(.., time, _)| *time)).min()
+    }
+
     /// The rings with a save that is [`LATE`].
     pub fn late_rings(&self, now: Instant) -> BTreeSet<RingId> {
         let begun = self.gatherings.iter().map(|(_, it, _, queued)| (it.ring, queued));
@@ -156,11 +147,11 @@ fn group_of(ring: RingId, ctx: &Ctx) -> Group {
 
 #[cfg(test)]
 mod tests {
-    use keel_machine::{Context, Disk, Kept};
+    use keel_machine::{Context, Disk, Kept, Write};
     use keel_proof::content::{Chunk, ChunkId};
     use keel_proof::map::{MemoryNodes, NodeSource};
     use keel_proof::{Administrators, Founding, RingPlan, Role, Server, Site};
-    use keel_proof::{Blob, Directory, Member, SecretKey, ServerId, SiteId, encode};
+    use keel_proof::{Blob, Directory, Hash, Member, SecretKey, ServerId, SiteId, encode};
 
     use super::*;
 
@@ -252,7 +243,7 @@ mod tests {
 
         let (mut ctx, mut backfill, mut out) = (server_with(chunks), Backfill::default(), Vec::new());
         backfill.queued.extend(
-            [(RingId::CATALOG, ProjectId(1), content, Owner { writer: 1, file: 1 }, None, Instant::default());
+            [(RingId::CATALOG, ProjectId(1), content, Owner { writer: 1, file: 1 }, Time(0), Instant::default());
                 2 * AT_ONCE],
         );
         while let Some(now) = backfill.deadline() {

@@ -50,7 +50,7 @@ mod unsaved;
 mod unstored;
 mod window;
 
-use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer};
+use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer, Snapshot};
 use keel_proof::Hash;
 use keel_wire::Message;
 use keel_wire::chunks::{ToChunks, Transfer};
@@ -104,11 +104,17 @@ impl ChunkServer {
         }
     }
 
+    /// Tells it of the checkpoints at the start, since versions may have expired in the logged blocks that follow them.
+    pub fn starting_from(mut self, checkpoints: &[Snapshot]) -> Self {
+        checkpoints.iter().for_each(|snapshot| self.reconciler.on_held(snapshot));
+        self
+    }
+
     fn on_event(&mut self, now: Instant, event: Event, out: &mut Vec<Action>) {
         match event {
             Event::Certified { snapshot, blocks } => {
                 let ring = snapshot.ring();
-                let queued = self.backfill.queue(now, self.ctx.seats.get(ring), &snapshot, &blocks, out);
+                let queued = self.backfill.queue(now, &snapshot, &blocks);
                 self.reconciler.take_in(&snapshot, &blocks);
                 let range = &snapshot.epoch_chain.committee().range;
                 if self.ctx.seats.get(ring).is_some_and(|last| last.epoch_chain.committee().range != *range) {
@@ -128,6 +134,7 @@ impl ChunkServer {
                     self.reconciler.start_over(now, ring, has_content, out);
                 }
             }
+            Event::Held(snapshot) => self.reconciler.on_held(&snapshot),
             Event::Checkpointed(ring, time) => self.reconciler.on_checkpoint(now, ring, time, &self.ctx, out),
             Event::Lacking(ring, chunk) => self.ctx.mend(now, ring, chunk),
             Event::Directory(directory) => self.ctx.seats.directory = directory,
@@ -157,7 +164,6 @@ impl ChunkServer {
             | Event::Stop => {}
             Event::Doubts(_)
             | Event::Damaged(_)
-            | Event::Held(_)
             | Event::Stranded(..)
             | Event::Refilled(..)
             | Event::Repairing(..) => {}
@@ -249,7 +255,7 @@ impl Machine for ChunkServer {
         self.newcomers.poll(now, ctx, out);
         // These two discard chunks, so they come after everything that looks chunks up: a discarded chunk still
         // looks present until the action has been carried out.
-        self.reconciler.poll(now, ctx, &mut self.scrub, out);
+        self.reconciler.poll(now, ctx, &self.backfill, &mut self.scrub, out);
         self.purge.poll(clocks, ctx, out);
         ctx.fetcher.ask(now, out);
         ctx.local_chunks.readings.poll(out);

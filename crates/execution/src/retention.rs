@@ -201,12 +201,23 @@ impl Execution {
             |latest: Version| number.0 > 0 && [latest.number, latest.original_number()].contains(&number);
         require(!self.state.latest(&request.key)?.is_some_and(is_current), Refusal::Latest)?;
         if self.state.pinned_version(&request.key, number)?.is_some() {
-            return Ok(Some(self.unpin(&request.key, number)?.ok_or(Refusal::InSnapshot)?));
+            let pinned = self.unpin(&request.key, number)?.ok_or(Refusal::InSnapshot)?;
+            self.note_erasure(&request.key, &pinned)?;
+            return Ok(Some(pinned));
         }
         let old = self.state.old_version(&request.key, number)?;
         old.iter().try_for_each(|old| self.require_no_snapshot_of(&request.key, old))?;
         old.iter().try_for_each(|old| self.date_predecessor(&request.key, old))?;
+        old.iter().try_for_each(|old| self.note_erasure(&request.key, old))?;
         Ok(self.drop_old_version(&request.key, number)?)
+    }
+
+    /// Rule F10: lets a member that has seen no request tell this version from one that has expired.
+    pub(crate) fn note_erasure(&mut self, key: &Key, erased: &Version) -> Result<(), MissingNode> {
+        if self.follows(Ruleset::FOURTH) && erased.size() > 0 {
+            self.state.note_erasure(key, erased.original_number())?;
+        }
+        Ok(())
     }
 
     /// Has the version before `erased` note when it was replaced, since no kept version will tell.

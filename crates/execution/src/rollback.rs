@@ -56,6 +56,7 @@ impl Execution {
         self.ledgers.insert(key.project, ledger);
         self.state.replace_latest(key, Some(latest), &restoration)?;
         self.date_predecessor(key, restored.as_ref().unwrap_or(latest))?;
+        self.note_erasure(key, latest)?;
         if latest.is_restoration() {
             self.drop_old_version(key, latest.original_number())?;
         } else {

@@ -78,7 +78,7 @@ pub enum Event {
     /// on from the previous event's blocks, except after a restart or a state transfer, when there may be a gap and
     /// no blocks.
     Certified { snapshot: Snapshot, blocks: Vec<Arc<Block>> },
-    /// Consensus to reads, in place of `Certified` until it has caught up after a start (rule R1): this state is final,
+    /// Consensus to reads and chunks, in place of `Certified` until it has caught up after a start (rule R1): this state is final,
     /// and may be old. Other members may copy it, but readers get it only under `Stranded`.
     Held(Snapshot),
     /// Consensus to reads: whether plain reads are to be answered from the held state, since no quorum has let this member

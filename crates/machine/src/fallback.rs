@@ -1,95 +1,29 @@
-//! Rule F10: a member never frees a file's older bytes while it lacks those of the version that replaced them, unless they
-//! were erased.
+//! Rule F10: a member frees an expired version only once it has every file's latest bytes, and an erased one at once.
 //!
-//! A ring expires versions without knowing whose disks have their bytes. So a member notes the older version as a
+//! A ring expires versions without knowing whose disks have which bytes. So a member notes each version that expires as a
 //! *fallback*, outside the state, and its collector spares that version's chunks.
 
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
-use keel_proof::map::MissingNode;
-use keel_proof::state::{Reached, State};
-use keel_proof::{Hash, Key, KeyRange, ProjectId, Settings, Time, Version, VersionNumber};
+use keel_proof::state::State;
+use keel_proof::{Hash, Key, KeyRange, ProjectId, Time, Version};
 
 use crate::{Branch, Disk, Snapshot};
 
-/// How many of a file's old versions are searched for one that has its bytes.
-const LOOK_BACK: usize = 64;
-
-/// An older version of a file, which a member keeps in place of a later one.
+/// A version that has expired, and whose bytes a member still keeps.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fallback {
     pub key: Key,
     pub version: Version,
-    /// It was replaced no earlier than this.
-    replaced: Time,
-    /// Whether it has left the state when it was due to expire. Later settings must not make that look like an erasure.
-    has_expired: bool,
+    /// The time of the first state in which the member found it gone.
+    pub expired: Time,
 }
 
 impl Fallback {
     pub fn id(&self) -> Hash {
         Hash::of("keel/fallback/1", &(&self.key, self.version.number))
-    }
-
-    /// The file's latest version in `before`, if it has content, and this content has taken its place by `after`.
-    pub fn replaced_by(content: Content, key: &Key, before: &Snapshot, after: &State) -> Option<Self> {
-        let version = before.state.latest(key).ok()??;
-        if version.content? == content || after.latest(key).ok()??.content != Some(content) {
-            return None;
-        }
-        Some(Self { key: key.clone(), version, replaced: before.certificate.header.time, has_expired: false })
-    }
-
-    /// If this disk lacks the file's newest content: the newest version in its history that the disk has whole.
-    pub fn of_file(state: &State, disk: &dyn Disk, key: &Key) -> Result<Option<Self>, MissingNode> {
-        let Some(latest) = state.latest(key)? else { return Ok(None) };
-        let changes = state.change();
-        let length = changes.history_length(key)?.min(LOOK_BACK as u64) as usize;
-        if length == 0 || latest.content.is_some_and(|it| is_whole(disk, key.project, it)) {
-            return Ok(None);
-        }
-        let after = Reached { path: key.path.clone(), number: latest.number, time: latest.time };
-        let history = changes.old_versions(key.project, Some(&after), length)?;
-        let mut has_passed_content = latest.content.is_some();
-        let mut replaced = latest.time;
-        for (_, version) in history.into_iter().take_while(|(path, _)| *path == key.path) {
-            if version.content.is_some_and(|it| is_whole(disk, key.project, it)) {
-                let fallback = Self { key: key.clone(), version, replaced, has_expired: false };
-                return Ok(Some(fallback).filter(|_| has_passed_content));
-            }
-            has_passed_content |= version.content.is_some();
-            replaced = version.time;
-        }
-        Ok(None)
-    }
-
-    /// This fallback, unless it is no longer needed in a state of this time.
-    ///
-    /// A file that has been deleted may have been moved, and nothing says where. So its fallback stays while its project
-    /// `may_have_lost_content`.
-    pub fn reviewed(
-        mut self,
-        state: &State,
-        time: Time,
-        disk: &dyn Disk,
-        may_have_lost_content: bool,
-    ) -> Result<Option<Self>, MissingNode> {
-        // Only the erasure of its project takes a file's latest version away.
-        let Some(latest) = state.latest(&self.key)? else { return Ok(None) };
-        if !self.has_expired && !self.is_listed(state, &latest)? {
-            // An erasure leaves no record. But nothing else removes a version before it is due.
-            if !self.is_due(state.ledger(self.key.project)?.settings, &latest, time) {
-                return Ok(None);
-            }
-            self.has_expired = true;
-        }
-        let is_needed = match latest.content {
-            Some(content) => !is_whole(disk, self.key.project, content),
-            None => may_have_lost_content,
-        };
-        Ok(Some(self).filter(|it| is_needed && it.has_bytes(disk)))
     }
 
     /// Whether the disk still has anything of it. It has not if the server has left the ring.
@@ -102,89 +36,36 @@ impl Fallback {
     pub fn chunks(&self, disk: &dyn Disk) -> impl Iterator<Item = ChunkId> {
         self.version.content.into_iter().flat_map(move |content| chunks_of(disk, self.key.project, content))
     }
-
-    fn is_listed(&self, state: &State, latest: &Version) -> Result<bool, MissingNode> {
-        let number = self.version.original_number();
-        let changes = state.change();
-        Ok(latest.number == number
-            || changes.old_version(&self.key, number)?.is_some()
-            || changes.pinned_version(&self.key, number)?.is_some())
-    }
-
-    /// Whether these settings may have expired the version by this time.
-    fn is_due(&self, settings: Settings, latest: &Version, time: Time) -> bool {
-        let later = latest.number.count().saturating_sub(self.version.original_number().count());
-        settings.keep_for().is_some_and(|age| time.since(self.replaced) >= age)
-            || settings.keep_versions.is_some_and(|count| later > count)
-    }
 }
 
-/// A member's state, and the later one that it has copied. That may list none of its versions any more.
+/// Two states that a member has had, one after the other. It has copied the later, or executed the blocks between.
 #[derive(Clone)]
 pub struct Jump {
     range: KeyRange,
     from: State,
-    from_time: Time,
     to: State,
     to_time: Time,
 }
 
 impl Jump {
-    pub fn new(ours: Branch, copy: &Snapshot) -> Box<Self> {
-        let header = &copy.certificate.header;
+    pub fn new(ours: Branch, later: &Snapshot) -> Box<Self> {
+        let header = &later.certificate.header;
         Box::new(Self {
             range: header.range.clone(),
             from: ours.state.clone(),
-            from_time: ours.header.time,
-            to: copy.state.clone(),
+            to: later.state.clone(),
             to_time: header.time,
         })
     }
 
-    /// Visits the fallbacks that the earlier state has, as far as it can be read. A copy that has all its content needs none.
+    /// Visits the versions that have expired between the two states, as far as those can be read.
     pub fn each_fallback(&self, disk: &dyn Disk, mut visit: impl FnMut(Fallback)) {
-        let mut lacks_content = false;
-        _ = self.to.each_change(&self.range, &self.from, |key, latest| {
-            lacks_content =
-                lacks_content || latest.content.is_some_and(|it| !is_whole(disk, key.project, it));
+        self.from.each_expired(&self.to, &self.range, |key, version| {
+            let fallback = Fallback { key, version, expired: self.to_time };
+            if fallback.has_bytes(disk) {
+                visit(fallback);
+            }
         });
-        if lacks_content {
-            _ = self.to.each_change(&self.range, &self.from, |key, latest| {
-                if let Ok(Some(fallback)) = self.fallback_for(key, &latest, disk) {
-                    visit(fallback);
-                }
-            });
-        }
-    }
-
-    fn fallback_for(
-        &self,
-        key: Key,
-        latest: &Version,
-        disk: &dyn Disk,
-    ) -> Result<Option<Fallback>, MissingNode> {
-        let Some(version) = self.from.latest(&key)?.filter(|ours| ours.content != latest.content) else {
-            return Ok(None);
-        };
-        let settings = self.from.ledger(key.project)?.settings;
-        let replaced = self.time_of_next(&key, &version, latest)?.unwrap_or(self.from_time);
-        let mut fallback = Fallback { key, version, replaced, has_expired: false };
-        fallback.has_expired =
-            !fallback.is_listed(&self.to, latest)? && fallback.is_due(settings, latest, self.to_time);
-        fallback.reviewed(&self.to, self.to_time, disk, true)
-    }
-
-    /// When this version was replaced, if the later state still lists the next.
-    fn time_of_next(
-        &self,
-        key: &Key,
-        version: &Version,
-        latest: &Version,
-    ) -> Result<Option<Time>, MissingNode> {
-        if latest.number.count() == version.number.count() + 1 {
-            return Ok(Some(latest.time));
-        }
-        Ok(self.to.change().old_version(key, VersionNumber(version.number.0 + 1))?.map(|next| next.time))
     }
 }
 

@@ -13,9 +13,13 @@ const UNUSED_BLOCK_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The longest that a ring waits to follow this header, whose state is given, with another.
 pub fn idle_block_interval(header: &Header, state: &State) -> Duration {
-    let is_unused = header.ring != RingId::CATALOG
+    if is_unused(header, state) { UNUSED_BLOCK_INTERVAL } else { IDLE_BLOCK_INTERVAL }
+}
+
+/// Whether this is a ring for projects that has never had one.
+pub fn is_unused(header: &Header, state: &State) -> bool {
+    header.ring != RingId::CATALOG
         && header.updates == 0
         && header.handover.is_none()
-        && state.has_projects() == Ok(false);
-    if is_unused { UNUSED_BLOCK_INTERVAL } else { IDLE_BLOCK_INTERVAL }
+        && state.has_projects() == Ok(false)
 }

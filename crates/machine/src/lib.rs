@@ -49,7 +49,7 @@ pub use dropped::{Branch, Dropped};
 pub use event::{Count, Event, Notice, RefillOrder, Refilled, Snapshot};
 pub use fallback::{Fallback, Jump, chunks_of, is_whole};
 pub use flow::uplink::{BulkLast, Spare, Uplink};
-pub use idle::{IDLE_BLOCK_INTERVAL, idle_block_interval};
+pub use idle::{IDLE_BLOCK_INTERVAL, idle_block_interval, is_unused};
 pub use job::{Job, JobOutput};
 pub use keel_wire::admin::Space;
 pub use lease::{Lease, Leases, Owner};

@@ -267,7 +267,8 @@ fn machine(
             Box::new(BulkLast::new(uplink, read_server))
         }
         Part::Chunks => {
-            Box::new(BulkLast::new(uplink, keel_chunks::ChunkServer::new(context, now, config.periods())))
+            let chunk_server = keel_chunks::ChunkServer::new(context, now, config.periods());
+            Box::new(BulkLast::new(uplink, chunk_server.starting_from(&recovered.snapshots)))
         }
     }
 }

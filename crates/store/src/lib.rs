@@ -7,7 +7,7 @@
 //! content/ where the other content folders are  each has its own packs/ and tables/
 //! nodes/   each ring's Merkle map               append-only; compacted when mostly dead; copied from peers if damaged
 //! index/   chunk locations, leases, checkpoints rebuilt from the tables if damaged
-//! fallbacks     a copy of the index's fallbacks  replaced whole, before a checkpoint; absent until there is one
+//! fallbacks     a copy of the index's fallbacks  appended to before a checkpoint; absent until there is one
 //! checkpoints   a primary's checkpoints         replaced whole; taken from the index if damaged
 //! cache/   cached chunks                        never synced; checked by their hashes after a start
 //! set-aside/ saves that a recovery dropped     plain files, which only the operator deletes

@@ -1,23 +1,23 @@
-//! The step of a pass between its walk and its sweep. It notes the [fallbacks](keel_machine::Fallback) of the files whose
-//! content the walk has found missing, forgets those that are no longer needed, and marks the chunks of the rest (rule F10).
+//! The step of a pass between its walk and its sweep. If the walk has found content missing, it looks whether that is any
+//! file's latest. It then forgets the [fallbacks](Fallback) that may go, and marks the chunks of the rest (rule F10).
 
-use std::collections::BTreeSet;
-
-use keel_machine::{Disk, Fallback, Snapshot, Write};
+use keel_machine::{Disk, Fallback, Snapshot, Write, is_whole};
 use keel_proof::content::ChunkId;
+use keel_proof::map::MissingNode;
 use keel_proof::state::Bookmark;
-use keel_proof::{Hash, ProjectId};
+use keel_proof::{Hash, RingId, Time};
 
+use super::wholeness::{Horizon, Lack};
 use crate::by_size::PIECE_VERSIONS;
 
 /// How many fallbacks one read reviews.
-const PAGE: usize = 64;
+const PAGE: usize = 256;
 
 /// What is read next.
 #[derive(Clone)]
 pub enum Stage {
-    /// The ring's versions, from here.
-    Finding(Bookmark),
+    /// This state's versions, from here. ⚠ In a later state, a file could have moved behind the bookmark.
+    Finding(Snapshot, Bookmark, Option<Time>),
     /// The fallbacks whose ids follow this.
     Reviewing(Option<Hash>),
 }
@@ -27,13 +27,56 @@ pub enum Stage {
 pub struct Findings {
     pub writes: Vec<Write>,
     pub needed: Vec<ChunkId>,
+    pub spared: Spared,
+    pub lack: Option<Lack>,
     /// `None` after the last read.
     pub next: Option<Stage>,
 }
 
+/// The fallbacks that a pass has spared, and that a full disk would give up.
+#[derive(Clone, Copy, Default)]
+pub struct Spared {
+    bytes: u64,
+    /// The size of those that only wait for the rings to be checked, and up to which time.
+    unchecked_bytes: u64,
+    unchecked_to: Time,
+}
+
+impl Spared {
+    pub fn add(&mut self, other: Self) {
+        self.bytes = self.bytes.saturating_add(other.bytes);
+        self.unchecked_bytes = self.unchecked_bytes.saturating_add(other.unchecked_bytes);
+        self.unchecked_to = self.unchecked_to.max(other.unchecked_to);
+    }
+
+    pub fn is_any(&self) -> bool {
+        self.bytes > 0
+    }
+
+    /// Whether the disk needs their room, or over `least` bytes of them have been cleared since.
+    pub fn can_go(&self, horizon: &Horizon, least: u64) -> bool {
+        horizon.is_full || self.unchecked_bytes > least && self.unchecked_to <= horizon.checked_to
+    }
+
+    fn of(fallback: &Fallback, horizon: &Horizon) -> Self {
+        let bytes = fallback.version.size();
+        if horizon.is_full || horizon.clears(fallback) {
+            Self::default()
+        } else if horizon.holds_for_a_lack(fallback) {
+            Self { bytes, ..Self::default() }
+        } else {
+            Self { bytes, unchecked_bytes: bytes, unchecked_to: fallback.expired }
+        }
+    }
+}
+
 impl Stage {
-    pub fn first(lacks_content: bool) -> Self {
-        if lacks_content { Self::Finding(Bookmark::default()) } else { Self::Reviewing(None) }
+    pub fn first(snapshot: &Snapshot, lacks_content: bool) -> Self {
+        if lacks_content {
+            Self::Finding(snapshot.clone(), Bookmark::default(), None)
+        } else {
+            Self::Reviewing(None)
+        }
     }
 
     /// Whether a read would find nothing to do.
@@ -41,64 +84,90 @@ impl Stage {
         matches!(self, Self::Reviewing(after) if disk.fallbacks_after(*after, 1).is_some_and(|it| it.is_empty()))
     }
 
-    /// `unobtained` has the projects with content that no member has given us, if the pass can tell. Returns `None` if
-    /// something cannot be read, so that the pass must not sweep.
-    pub fn read(
-        &self,
-        disk: &dyn Disk,
-        snapshot: &Snapshot,
-        unobtained: Option<&BTreeSet<ProjectId>>,
-    ) -> Option<Findings> {
+    /// For a pass of `ring`, which is among the `seats`. Returns `None` if something cannot be read, so that the pass must not sweep.
+    pub fn read(&self, disk: &dyn Disk, ring: RingId, seats: &[Snapshot], horizon: &Horizon) -> Option<Findings> {
         match self {
-            Self::Finding(from) => find(disk, snapshot, from),
-            Self::Reviewing(after) => review(disk, snapshot, *after, unobtained),
+            Self::Finding(snapshot, from, newest) => find(disk, snapshot, from, *newest).ok(),
+            Self::Reviewing(after) => review(disk, ring, seats, *after, horizon),
         }
     }
 }
 
 fn find(
     disk: &dyn Disk,
-    Snapshot { epoch_chain, state, .. }: &Snapshot,
+    snapshot: &Snapshot,
     from: &Bookmark,
-) -> Option<Findings> {
-    let (mut versions, rest) = state.versions(&epoch_chain.committee().range, from, PIECE_VERSIONS).ok()?;
-    versions.dedup_by(|one, other| one.0 == other.0);
-    let mut writes = Vec::new();
-    for (key, _) in versions {
-        writes.extend(Fallback::of_file(state, disk, &key).ok()?.map(|it| Write::KeepFallback(it.into())));
+    mut newest: Option<Time>,
+) -> Result<Findings, MissingNode> {
+    let Snapshot { epoch_chain, certificate, state } = snapshot;
+    let (versions, rest) = state.versions(&epoch_chain.committee().range, from, PIECE_VERSIONS)?;
+    for (key, version) in versions {
+        if Some(version.time) > newest
+            && version.content.is_some_and(|it| !is_whole(disk, key.project, it))
+            && state.latest(&key)?.is_some_and(|latest| latest.number == version.number)
+        {
+            newest = Some(version.time);
+        }
     }
-    let next = rest.map_or(Stage::Reviewing(None), Stage::Finding);
-    Some(Findings { writes, needed: Vec::new(), next: Some(next) })
+    let Some(rest) = rest else {
+        let lack = Some(Lack { at: certificate.header.time, newest });
+        return Ok(Findings { lack, next: Some(Stage::Reviewing(None)), ..Findings::default() });
+    };
+    Ok(Findings { next: Some(Stage::Finding(snapshot.clone(), rest, newest)), ..Findings::default() })
 }
 
 fn review(
     disk: &dyn Disk,
-    Snapshot { epoch_chain, certificate, state }: &Snapshot,
+    ring: RingId,
+    seats: &[Snapshot],
     after: Option<Hash>,
-    unobtained: Option<&BTreeSet<ProjectId>>,
+    horizon: &Horizon,
 ) -> Option<Findings> {
-    let range = &epoch_chain.committee().range;
+    let own = seats.iter().find(|it| it.ring() == ring)?;
     let page = disk.fallbacks_after(after, PAGE)?;
     let next = page.get(PAGE - 1).map(|last| Stage::Reviewing(Some(last.id())));
     let mut findings = Findings { next, ..Findings::default() };
-    for fallback in page {
-        // Another ring's fallback is for that ring's passes to judge, unless the server has left that ring.
-        let reviewed = if range.contains(&fallback.key) {
-            let may_have_lost = unobtained.is_none_or(|it| it.contains(&fallback.key.project));
-            fallback.clone().reviewed(state, certificate.header.time, disk, may_have_lost).ok()?
-        } else {
-            Some(fallback.clone()).filter(|it| it.has_bytes(disk))
-        };
-        let Some(reviewed) = reviewed else {
+    for mut fallback in page {
+        if !own.epoch_chain.committee().range.meets(fallback.key.project) {
+            // It is for another ring's passes to judge, unless the server has left that ring.
+            if !fallback.has_bytes(disk) {
+                findings.writes.push(Write::DropFallback(fallback.id()));
+            }
+            continue;
+        }
+        let seat = seats.iter().find(|it| it.epoch_chain.committee().range.contains(&fallback.key));
+        if !is_needed(&fallback, seat, disk, horizon).ok()? {
             findings.writes.push(Write::DropFallback(fallback.id()));
             continue;
-        };
-        if range.meets(reviewed.key.project) {
-            findings.needed.extend(reviewed.chunks(disk));
         }
-        if reviewed != fallback {
-            findings.writes.push(Write::KeepFallback(reviewed.into()));
+        findings.needed.extend(fallback.chunks(disk));
+        // The ring may have taken back a leap of its time (rule H5).
+        let time = seat.unwrap_or(own).certificate.header.time;
+        if fallback.expired > time {
+            fallback.expired = time;
+            findings.writes.push(Write::KeepFallback(fallback.clone().into()));
         }
+        findings.spared.add(Spared::of(&fallback, horizon));
     }
     Some(findings)
+}
+
+/// A full disk keeps only the fallbacks of the very files that it lacks, or deleting files would free nothing.
+fn is_needed(
+    fallback: &Fallback,
+    seat: Option<&Snapshot>,
+    disk: &dyn Disk,
+    horizon: &Horizon,
+) -> Result<bool, MissingNode> {
+    let (key, is_cleared) = (&fallback.key, horizon.clears(fallback));
+    if is_cleared && horizon.newest_lacking.is_none() || !fallback.has_bytes(disk) {
+        return Ok(false);
+    }
+    let is_held = !is_cleared && !horizon.is_full;
+    let Some(Snapshot { state, .. }) = seat else { return Ok(is_held) };
+    if state.is_erased(key, fallback.version.number)? {
+        return Ok(false);
+    }
+    let latest = state.latest(key)?.and_then(|it| it.content);
+    Ok(is_held || latest.is_some_and(|it| !is_whole(disk, key.project, it)))
 }

@@ -5,7 +5,7 @@
 //! their chunks as needed, and [refills](crate::refill) those that are missing. It then sweeps
 //! the disk and discards the unmarked chunks, even if some chunks are missing, or a full disk could never be emptied.
 //! Only a project with a missing index chunk is left out, since that index may list any of its chunks. So are the
-//! older versions of files whose latest we lack (`fallbacks`).
+//! versions that have expired (`expiries`), until this server has every file's latest bytes (`wholeness`, `fallbacks`).
 //! The store's background thread makes all its reads.
 //!
 //! A ring that drops many versions gets extra passes that only collect, and take every data chunk for present. After a
@@ -29,9 +29,11 @@
 //!   this server holds, and its pass walks the versions of the others, its *neighbours*, too. If this server is a
 //!   member of a ring that this part has not yet been told of, all that ring's chunks are pinned (rule S4).
 
+mod expiries;
 mod fallbacks;
 mod needed;
 mod pass;
+mod wholeness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -41,13 +43,17 @@ use keel_machine::{Action, Count, Event, Instant, Part, Snapshot, Ticket, Write}
 use keel_proof::{Block, Committee, Hash, Height, RingId, Time};
 use keel_wire::admin::Inventory;
 
+use crate::backfill::Backfill;
 use crate::by_size::BySize;
 use crate::ctx::Ctx;
 use crate::gather::Gap;
 use crate::periods::Periods;
 use crate::scrub::Scrub;
+use expiries::Expiries;
+use fallbacks::Spared;
 use needed::Needed;
 use pass::{Pass, Purpose, STEPS};
+use wholeness::Wholeness;
 
 /// How many passes may be under way at once, so that a long pass holds up no other ring.
 const PASSES: usize = 4;
@@ -83,6 +89,11 @@ pub struct Reconciler {
     complete: BTreeSet<RingId>,
     /// Each ring's versions, as its last pass sampled them.
     pub by_size: BTreeMap<RingId, BySize>,
+    expiries: Expiries,
+    wholeness: Wholeness,
+    /// The fallbacks that each ring's last pass spared, if any, and when we next look whether they can go.
+    spared: BTreeMap<RingId, Spared>,
+    next_look: Instant,
     salt: Hash,
     periods: Periods,
 }
@@ -100,6 +111,10 @@ impl Reconciler {
             whole,
             complete,
             by_size: BTreeMap::new(),
+            expiries: Expiries::default(),
+            wholeness: Wholeness::default(),
+            spared: BTreeMap::new(),
+            next_look: Instant::default(),
             salt,
             periods,
         }
@@ -107,11 +122,18 @@ impl Reconciler {
 
     /// Tells a pass under way about blocks that have become final, whose versions may lie behind its walk.
     pub fn take_in(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) {
+        self.expiries.advance(snapshot);
         let ring = snapshot.ring();
         let Some(pass) = self.passes.iter_mut().find(|pass| pass.ring.founded() == ring.founded()) else {
             return;
         };
         pass.take_in(snapshot, blocks);
+    }
+
+    /// This state is final, and we have not been told of its blocks.
+    pub fn on_held(&mut self, snapshot: &Snapshot) {
+        self.expiries.advance(snapshot);
+        self.wholeness.doubt(snapshot.ring());
     }
 
     /// A state transfer is under way, so that no pass can discard anything for a while.
@@ -156,6 +178,9 @@ impl Reconciler {
     /// Schedules passes to collect the shared chunks that only a ring which we have left needed.
     pub fn on_left(&mut self, now: Instant, committee: &Committee, ctx: &Ctx) {
         self.doubt(committee.ring);
+        self.expiries.leave(committee.ring);
+        self.wholeness.doubt(committee.ring);
+        self.spared.remove(&committee.ring);
         self.by_size.remove(&committee.ring);
         self.copied.remove(&committee.ring);
         self.complete.remove(&committee.ring);
@@ -215,7 +240,9 @@ impl Reconciler {
         self.whole.contains(&ring)
     }
 
-    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, scrub: &mut Scrub, out: &mut Vec<Action>) {
+    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, backfill: &Backfill, scrub: &mut Scrub, out: &mut Vec<Action>) {
+        self.expiries.poll(out);
+        self.collect_spared(now, ctx, backfill);
         if let Some((_, ring)) = self.next_due().filter(|(due, _)| *due <= now) {
             let pass = self.begin(now, ring, ctx, scrub);
             self.passes.extend(pass);
@@ -224,7 +251,23 @@ impl Reconciler {
             self.passes.iter().map(|pass| pass.listed_bytes).sum::<usize>() < self.periods.pass_bytes;
         for mut pass in std::mem::take(&mut self.passes) {
             pass.listed_to.take_if(|_| !may_list);
-            self.advance(now, pass, ctx, scrub, out);
+            self.advance(now, pass, ctx, backfill, scrub, out);
+        }
+    }
+
+    /// Schedules a pass for each ring whose last one spared fallbacks that can go now, unless the ring is busy and they are few.
+    fn collect_spared(&mut self, now: Instant, ctx: &Ctx, backfill: &Backfill) {
+        if now < self.next_look {
+            return;
+        }
+        self.next_look = now + SOON;
+        for (ring, spared) in &self.spared {
+            let horizon = self.wholeness.horizon(*ring, &self.expiries, ctx, backfill);
+            let (released, counted) = self.last.get(ring).copied().unwrap_or_default();
+            let is_quiet = self.expiries.released(*ring) == Some(released);
+            if spared.can_go(&horizon, if is_quiet { 0 } else { counted / RELEASED_ONE_IN }) {
+                self.collection_due.entry(*ring).or_insert(now);
+            }
         }
     }
 
@@ -233,15 +276,24 @@ impl Reconciler {
         now: Instant,
         mut pass: Pass,
         ctx: &mut Ctx,
+        backfill: &Backfill,
         scrub: &mut Scrub,
         out: &mut Vec<Action>,
     ) {
         let Some(snapshot) = ctx.seats.get(pass.ring).cloned() else { return };
         let was_counting = pass.is_counting();
         pass.refill.pause = if pass.earned >= STEPS { Duration::ZERO } else { self.periods.tick };
-        pass.poll(now, &snapshot, ctx, out);
+        pass.poll(now, &snapshot, &self.expiries, ctx, out);
+        if let Some(lack) = pass.lack.take() {
+            self.wholeness.on_lacking(pass.ring, lack);
+        }
         if was_counting && !pass.is_counting() {
             if pass.purpose != Purpose::Collect {
+                if pass.found.lacking == 0 {
+                    self.wholeness.on_whole(pass.ring, snapshot.certificate.header.time);
+                } else {
+                    self.wholeness.doubt(pass.ring);
+                }
                 pass.ask_to_read_back(&snapshot, ctx, scrub);
                 let height = snapshot.certificate.header.height;
                 self.unsynced.insert(pass.ring, (ctx.local_chunks.sync(out), (pass.found, height)));
@@ -253,10 +305,15 @@ impl Reconciler {
         let whole = may_sweep && pass.found.lacking == 0 && pass.unwalked.is_empty();
         if pass.is_counting() || may_sweep && pass.swept_to.is_some() {
             if pass.deadline().is_some_and(|at| at <= now) {
-                pass.step(now + self.periods.tick, ctx, out);
+                let horizon = || self.wholeness.horizon(snapshot.ring(), &self.expiries, ctx, backfill);
+                pass.step(now + self.periods.tick, horizon, ctx, out);
             }
-            self.passes.push_back(pass);
-        } else if !whole {
+            return self.passes.push_back(pass);
+        }
+        if may_sweep && pass.spared.is_any() {
+            self.spared.insert(pass.ring, pass.spared);
+        }
+        if !whole {
             self.expedite(now, pass.ring);
         } else if pass.purpose != Purpose::Collect {
             self.schedule(pass.ring, now + self.periods.rest);
@@ -285,6 +342,9 @@ impl Reconciler {
     fn retract(&mut self, ring: RingId, has_content: bool, out: &mut Vec<Action>) {
         self.unsynced.remove(&ring);
         self.whole.remove(&ring);
+        if !has_content {
+            self.wholeness.doubt(ring);
+        }
         _ = if has_content { self.complete.insert(ring) } else { self.complete.remove(&ring) };
         out.push(Action::Tell(Part::Consensus, Event::Counted(ring, Count::Withdrawn { has_content })));
     }
@@ -312,6 +372,7 @@ impl Reconciler {
         let purpose = if is_due { Purpose::CheckAndCollect } else { Purpose::Collect };
         self.collection_due.remove(&ring);
         self.last.remove(&ring);
+        self.spared.remove(&ring);
         self.salt = Hash::of("keel/census/1", &self.salt);
         Pass::begin(now, ring, purpose, Needed::new(self.salt, self.periods.pass_bytes / PASSES), ctx, scrub)
     }

@@ -11,8 +11,10 @@ use keel_proof::state::Bookmark;
 use keel_proof::{Block, Hash, Key, KeyRange, Op, ProjectId, Request, RingId, Time, call};
 use keel_wire::admin::{Copying, Inventory};
 
-use super::fallbacks::{Findings, Stage};
+use super::expiries::Expiries;
+use super::fallbacks::{Findings, Spared, Stage};
 use super::needed::Needed;
+use super::wholeness::{Horizon, Lack};
 use crate::aside::{Aside, Page};
 use crate::by_size::{BySize, PIECE_VERSIONS};
 use crate::ctx::Ctx;
@@ -75,10 +77,13 @@ pub struct Pass {
     /// When the pass began, the size of the chunks that it has found or fetched, and when it next reports that.
     progress: (Instant, u64, Option<Instant>),
     needed: Needed,
-    /// The projects with content that no member has given us.
-    unobtained: BTreeSet<ProjectId>,
     /// What is read between the walk and the sweep. `None` before and after.
     fallbacks: Option<Stage>,
+    /// The sweep waits until so many jumps have had their fallbacks noted.
+    awaited_jumps: Option<u64>,
+    /// Which latest versions are missing, once that is known. The owner takes it.
+    pub lack: Option<Lack>,
+    pub spared: Spared,
     /// The bytes counted, and the number of contents that are missing.
     pub found: Inventory,
     pub by_size: BySize,
@@ -143,8 +148,10 @@ impl Pass {
             refill,
             progress: (now, 0, None),
             needed,
-            unobtained: BTreeSet::new(),
             fallbacks: None,
+            awaited_jumps: None,
+            lack: None,
+            spared: Spared::default(),
             found: Inventory { epoch: ctx.seats.get(ring)?.epoch(), read_back, ..Inventory::default() },
             by_size: BySize::default(),
             swept_to: Some(start),
@@ -172,9 +179,9 @@ impl Pass {
         }
     }
 
-    /// When the next read may begin. `None` while the pass waits for the last, or for its refill.
+    /// When the next read may begin. `None` while the pass waits for the last, for its refill, or for fallbacks to be noted.
     pub fn deadline(&self) -> Option<Instant> {
-        let can_go_on = self.read.is_none() && self.bookmark.is_some() && self.refill.has_room();
+        let can_go_on = self.read.is_none() && self.bookmark.is_some() && self.refill.has_room() && self.awaited_jumps.is_none();
         can_go_on.then_some(if self.earned >= STEPS { Instant::default() } else { self.next_tick })
     }
 
@@ -249,12 +256,12 @@ impl Pass {
     }
 
     /// Starts the next read: of the listing, of the walk, or of the sweep.
-    pub fn step(&mut self, next_tick: Instant, ctx: &Ctx, out: &mut Vec<Action>) {
+    pub fn step(&mut self, next_tick: Instant, horizon: impl FnOnce() -> Horizon, ctx: &Ctx, out: &mut Vec<Action>) {
         (self.next_tick, self.earned) = (next_tick, self.earned.saturating_sub(STEPS));
-        self.read = Some(self.read_on(ctx, out));
+        self.read = Some(self.read_on(horizon, ctx, out));
     }
 
-    fn read_on(&self, ctx: &Ctx, out: &mut Vec<Action>) -> Aside<Read> {
+    fn read_on(&self, horizon: impl FnOnce() -> Horizon, ctx: &Ctx, out: &mut Vec<Action>) -> Aside<Read> {
         let (class, listed_to, swept_to) = (PrefetchClass::Background, self.listed_to, self.swept_to);
         match self.walks.front().cloned() {
             _ if listed_to.is_some() => {
@@ -270,12 +277,12 @@ impl Pass {
                 })
             }
             None => {
-                let stage = self.fallbacks.clone().zip(ctx.seats.get(self.ring).cloned());
-                let unobtained = Some(self.unobtained.clone()).filter(|_| self.purpose != Purpose::Collect);
+                let (ring, stage) = (self.ring, self.fallbacks.clone().map(|stage| (stage, horizon())));
+                let seats = Vec::from_iter(ctx.seats.rings().filter(|_| stage.is_some()).filter_map(|it| ctx.seats.get(it).cloned()));
                 Aside::start(class, out, move |disk| match stage {
                     // A member that has no fallback needs no step for them.
-                    Some((stage, snapshot)) if !stage.is_idle(disk) => {
-                        Read::Fallbacks(stage.read(disk, &snapshot, unobtained.as_ref()))
+                    Some((stage, horizon)) if !stage.is_idle(disk) => {
+                        Read::Fallbacks(stage.read(disk, ring, &seats, &horizon))
                     }
                     _ => Read::Swept(disk.kept_after(swept_to, STEPS)),
                 })
@@ -284,7 +291,8 @@ impl Pass {
     }
 
     /// Takes in what has been read, or fetched.
-    pub fn poll(&mut self, now: Instant, snapshot: &Snapshot, ctx: &mut Ctx, out: &mut Vec<Action>) {
+    pub fn poll(&mut self, now: Instant, snapshot: &Snapshot, expiries: &Expiries, ctx: &mut Ctx, out: &mut Vec<Action>) {
+        self.awaited_jumps.take_if(|awaited| *awaited <= expiries.noted);
         match Aside::finish(&mut self.read) {
             Some(Read::Listed(page)) => {
                 self.refill.survey.iter_mut().for_each(|survey| survey.listing.add(&page));
@@ -294,9 +302,11 @@ impl Pass {
                 self.listed_bytes += page.len() * Listing::BYTES_PER_CHUNK;
             }
             Some(Read::Piece(piece)) => self.on_piece(piece),
-            Some(Read::Fallbacks(Some(Findings { writes, needed, next }))) => {
+            Some(Read::Fallbacks(Some(Findings { writes, needed, spared, lack, next }))) => {
                 out.extend(writes.into_iter().map(Action::Write));
                 needed.iter().for_each(|chunk| self.needed.insert(chunk));
+                self.spared.add(spared);
+                self.lack = lack;
                 self.fallbacks = next;
             }
             Some(Read::Fallbacks(None)) => self.in_doubt = true,
@@ -318,7 +328,8 @@ impl Pass {
         if self.bookmark.is_none() && self.refill.is_idle() {
             self.walks.pop_front();
             self.bookmark = Some(Bookmark::default());
-            self.fallbacks = Some(Stage::first(self.found.lacking > 0));
+            self.fallbacks = Some(Stage::first(snapshot, self.found.lacking > 0));
+            self.awaited_jumps = Some(expiries.seen).filter(|seen| *seen > expiries.noted);
         }
     }
 
@@ -341,11 +352,10 @@ impl Pass {
 
     /// Marks the chunks that the refill has come across, and notes what it has left undone.
     fn mark(&mut self, now: Instant, out: &mut Vec<Action>) {
-        let Report { present, missed, bytes, lacking, lacks_room, unwalked, unobtained, has_malformed } =
+        let Report { present, missed, bytes, lacking, lacks_room, unwalked, has_malformed } =
             std::mem::take(&mut self.refill.report);
         present.iter().chain(&missed).for_each(|chunk| self.needed.insert(chunk));
         self.unwalked.extend(unwalked);
-        self.unobtained.extend(unobtained);
         // Other versions may have skipped subtrees that the malformed one was expected to mark.
         self.in_doubt |= has_malformed;
         if !self.is_counting() {

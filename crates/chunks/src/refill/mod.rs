@@ -80,8 +80,6 @@ pub struct Report {
     pub lacks_room: bool,
     /// The projects with an index chunk that could not be had. Any chunk of theirs may be needed.
     pub unwalked: BTreeSet<ProjectId>,
-    /// The projects with a chunk that was asked for in vain.
-    pub unobtained: BTreeSet<ProjectId>,
     pub has_malformed: bool,
 }
 
@@ -216,7 +214,6 @@ impl Refill {
         {
             self.unasked.push_back(chunk);
         } else {
-            self.report.unobtained.insert(chunk.project);
             self.settle(chunk, None, false);
         }
     }

@@ -175,7 +175,8 @@ impl Replica {
             ctx.out.push(Action::Tell(Part::Reads, event.clone()));
             ctx.out.push(Action::Tell(Part::Chunks, event));
         } else {
-            ctx.out.push(Action::Tell(Part::Reads, Event::Held(snapshot)));
+            ctx.out.push(Action::Tell(Part::Reads, Event::Held(snapshot.clone())));
+            ctx.out.push(Action::Tell(Part::Chunks, Event::Held(snapshot)));
         }
     }
 }

@@ -11,6 +11,7 @@ mod cursor;
 mod editor;
 mod fetch;
 mod flush;
+mod gone;
 mod node;
 mod open;
 mod place;

@@ -107,6 +107,16 @@ fn counted(map: &Map, keys: std::ops::Range<u32>) -> Map {
     editor.finish().unwrap()
 }
 
+#[test]
+fn finding_what_is_gone_passes_over_what_has_stayed() {
+    let earlier = counted(&empty().0, 0..10_000);
+    let mut editor = Editor::new(&counted(&earlier, 10_000..100_000));
+    editor.remove(b"s", &77_u32.to_be_bytes()).unwrap();
+    let mut gone = Vec::new();
+    earlier.each_gone(&editor.finish().unwrap(), |_| true, |_, key, _| gone.push(key.to_vec()));
+    assert_eq!(gone, [77_u32.to_be_bytes()]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
@@ -122,6 +132,19 @@ proptest! {
         }
         for (map, model) in versions {
             prop_assert_eq!(scan(&map), model);
+        }
+    }
+
+    #[test]
+    fn every_entry_that_is_gone_is_found(batches in batches()) {
+        let ((mut map, _), mut model, mut versions) = (empty(), Model::new(), Vec::new());
+        for (changes, _) in batches {
+            map = apply(&map, &mut model, &changes);
+            versions.push((map.clone(), model.clone()));
+        }
+        for (earlier, mut unfound) in versions {
+            earlier.each_gone(&map, |_| true, |section, key, _| _ = unfound.remove(&(section[0], key.to_vec())).unwrap());
+            prop_assert!(unfound.iter().all(|(place, value)| model.get(place) == Some(value)));
         }
     }
 

@@ -3,7 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::State;
-use super::latest::{Paths, Walk, Wanted};
 use super::schema::{PARTS_WITH_VERSIONS, Part, path_in_history, project_of, section, versions_of};
 use crate::content::Content;
 use crate::map::{MissingNode, Node};
@@ -104,38 +103,6 @@ impl State {
     /// The latest version of each file in the range, deleted or not. A damaged node costs only the files below it.
     pub fn readable_files(&self, range: &KeyRange) -> impl Iterator<Item = (Key, Version)> {
         self.0.readable_nodes().flat_map(|node| files_in(&node)).filter(|(key, _)| range.contains(key))
-    }
-
-    /// Visits the latest version of each file in the range that has changed since an ancestor of this state, and of some
-    /// files beside those. The cost follows the changes.
-    pub fn each_change(
-        &self,
-        range: &KeyRange,
-        ancestor: &Self,
-        mut visit: impl FnMut(Key, Version),
-    ) -> Result<(), MissingNode> {
-        let mut earlier = ancestor.0.reader();
-        earlier.section_from(&[])?;
-        let wanted = Wanted::Since(earlier.serial());
-        let mut reader = self.0.reader();
-        let mut next_project = Some(range.start.project);
-        while let Some(least) = next_project
-            && let Some((name, _)) = reader.section_from(&section(least, Part::Rights))?
-            && let Some(project) = project_of(&name).filter(|project| range.meets(*project))
-        {
-            let prefix = Key::new(project, "");
-            let mut walk =
-                Walk::new(&mut reader, Paths { prefix: &prefix, from: "", end: None }, wanted, wanted)?;
-            while walk.place(&mut reader)?.is_some() {
-                let Some((path, version)) = walk.take(&mut reader)? else { continue };
-                let key = Key::new(project, path);
-                if range.contains(&key) {
-                    visit(key, version);
-                }
-            }
-            next_project = project.0.checked_add(1).map(ProjectId);
-        }
-        Ok(())
     }
 
     /// Whether the state holds anything of any project.

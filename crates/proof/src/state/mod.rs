@@ -8,6 +8,7 @@ mod closure;
 mod confirmed;
 mod contents;
 mod earlier;
+mod expired;
 mod feed;
 mod first_rules;
 mod halves;

@@ -13,6 +13,7 @@
 //! | a project's overlaps | path, count | `Overlap` |
 //! | a project's history | path, falling count | an earlier `Version` |
 //! | a project's history lengths | path | how many versions the file's history has, unless none |
+//! | a project's erasures | path | `Erasures`, if an owner has erased a version of the file |
 //! | a project's ledger | nothing | `Ledger` |
 //! | a project's ledger | `takeovers` | every `Takeover`, oldest first |
 //! | a project's ledger | `moved` | the time of the last move |
@@ -116,6 +117,7 @@ pub(super) enum Part {
     Snapshots = 14,
     Publications = 15,
     Overlaps = 16,
+    Erasures = 17,
 }
 
 /// The parts whose values are versions, in the order in which the collector walks them. A version moves only to a later
@@ -216,7 +218,7 @@ pub(super) fn project_of(section: &[u8]) -> Option<ProjectId> {
 /// Where a path's entries begin, if this is a section whose keys are in the order of the paths.
 pub(super) fn place_of(path: &str, section: &[u8]) -> Option<Vec<u8>> {
     match section.last().copied()? {
-        part if Part::is_among(part, &[Part::Files, Part::Deleted, Part::HistoryLengths]) => {
+        part if Part::is_among(part, &[Part::Files, Part::Deleted, Part::HistoryLengths, Part::Erasures]) => {
             Some(path.into())
         }
         part if Part::is_among(

@@ -1,11 +1,13 @@
-//! Rule F10: a member never frees a file's older bytes while it lacks those of the version that replaced them, unless they
-//! were erased.
+//! Rule F10: a member frees an expired version only once it has every file's latest bytes, and an erased one at once.
 
-use keel_proof::{Condition, Op, ServerId, Setting, VersionNumber};
-use keel_sim::{Ask, Node, Sim};
+use keel_proof::content::{ChunkId, split};
+use keel_proof::publication::Publish;
+use keel_proof::{Blob, Condition, Era, Hash, Key, Move, Op, RingId, ServerId, Setting, SiteId, VersionNumber};
+use keel_sim::{Ask, Detail, Node, Shape, Sim};
 use keel_wire::Message;
+use keel_wire::chunks::ToChunks;
 
-use crate::{LARGE, cluster, save, secs, servers};
+use crate::{LARGE, cluster, save, saved, secs, servers};
 
 const SURVIVOR: ServerId = ServerId(0);
 const FIRST: VersionNumber = VersionNumber(1);
@@ -136,10 +138,14 @@ fn a_survivor_that_took_a_state_without_its_content_before_the_recovery_keeps_it
 fn lose_a_second_version(sim: &mut Sim, meanwhile: impl FnOnce(&mut Sim)) {
     let bytes = vec![7; 100];
     let chunk =
-        keel_proof::content::ChunkId { project: sim.projects[0], hash: keel_proof::Hash::of_bytes(&bytes) };
+        ChunkId { project: sim.projects[0], hash: Hash::of_bytes(&bytes) };
     sim.call(1, Ask::Save(sim.file("file"), bytes.into(), Condition::Always));
     sim.run_for(secs(60));
     meanwhile(sim);
+    lose_everywhere(sim, chunk);
+}
+
+fn lose_everywhere(sim: &mut Sim, chunk: ChunkId) {
     for server in sim.shape.servers() {
         sim.kill(server);
         sim.drop_chunk(server, chunk);
@@ -178,7 +184,8 @@ fn an_erased_version_is_not_kept_whether_it_was_erased_before_the_loss_or_after(
 
     let mut after = with_a_lagging_survivor(|_| {});
     lose_the_others(&mut after);
-    assert!(after.has_fallback(SURVIVOR, &after.file("file"), FIRST));
+    after.run_for(secs(800));
+    assert!(after.disk_used(SURVIVOR) >= OLD_BYTES as u64);
     erase(&mut after);
     assert!(!keep_the_first_version(&mut after, &[SURVIVOR]));
 }
@@ -212,18 +219,14 @@ fn a_version_that_was_erased_before_it_was_due_is_not_kept_however_long_the_memb
     }
 }
 
-// Known issue FS15a.
 #[test]
-#[should_panic(expected = "the last bytes are freed")]
 fn members_that_all_lose_a_versions_bytes_keep_the_one_before_it_that_has_just_expired() {
     let mut sim = with_a_first_version([]);
     lose_a_second_version(&mut sim, expire);
     assert!(keep_the_first_version(&mut sim, &servers(0..4)), "the last bytes are freed");
 }
 
-// Known issue FU3a.
 #[test]
-#[should_panic(expected = "the erased version stays")]
 fn a_version_that_was_erased_is_not_kept_though_it_would_have_expired_since() {
     let mut sim = with_a_lagging_survivor(|sim| {
         administer(sim, "file", Op::Erase(FIRST));
@@ -231,4 +234,156 @@ fn a_version_that_was_erased_is_not_kept_though_it_would_have_expired_since() {
     });
     lose_the_others(&mut sim);
     assert!(!keep_the_first_version(&mut sim, &[SURVIVOR]), "the erased version stays");
+}
+
+fn ask(sim: &mut Sim, ask: Ask) {
+    let call = sim.ask(0, ask);
+    saved(sim, call);
+}
+
+fn save_at(sim: &mut Sim, key: Key, bytes: &Blob) {
+    ask(sim, Ask::Save(key, bytes.clone(), Condition::Always));
+}
+
+fn delete_the_file(sim: &mut Sim) {
+    ask(sim, Ask::Delete(sim.file("file"), Condition::Always));
+}
+
+fn move_file(sim: &mut Sim, from: (&str, u64), to: (&str, u64), bytes: &Blob) {
+    let moved = Move {
+        from: from.0.into(),
+        version: VersionNumber(from.1),
+        content: split(bytes.clone()).0,
+        to: to.0.into(),
+        replaces: VersionNumber(to.1),
+        path_tag: None,
+    };
+    ask(sim, Ask::Administer(sim.file(to.0), Op::Move(vec![moved])));
+}
+
+/// Two rings, whose first keeps old versions for 2 s. The survivor takes every block, and no chunk of the second ring.
+/// It takes those of the first only if `has_first_ring`.
+fn with_a_starved_member(has_first_ring: bool) -> Sim {
+    let mut sim = Sim::new(1, Shape { projects: 2, ..Shape::tolerating(1) }, Detail::Faults);
+    sim.run_for(secs(3));
+    save(&mut sim, 1, OLD_BYTES);
+    administer(&mut sim, "", Op::Configure(vec![Setting::KeepSeconds(Some(2))]));
+    sim.run_for(secs(800));
+    let first = sim.projects[0];
+    sim.lose(move |_, to, message| match message {
+        Message::Chunks(ToChunks::Member { chunk, .. }) if has_first_ring && chunk.project == first => false,
+        _ => to == Node::Server(SURVIVOR) && matches!(message, Message::Chunks(_)),
+    });
+    sim
+}
+
+/// The first version stays until the bytes that `replace` saves have reached the member.
+#[track_caller]
+fn stays_until_the_new_bytes_come(mut sim: Sim, replace: impl FnOnce(&mut Sim, &Blob)) {
+    let bytes = sim.rng.bytes(LARGE).into();
+    replace(&mut sim, &bytes);
+    assert!(keep_the_first_version(&mut sim, &[SURVIVOR]));
+    assert!(!keep_the_first_version(&mut sim, &servers(1..4)));
+    sim.reconnect();
+    assert!(!keep_the_first_version(&mut sim, &[SURVIVOR]));
+}
+
+#[test]
+fn a_version_stays_if_another_file_was_moved_onto_it() {
+    stays_until_the_new_bytes_come(with_a_starved_member(false), |sim, bytes| {
+        save_at(sim, sim.file("tmp"), bytes);
+        sim.run_for(secs(100));
+        move_file(sim, ("tmp", 1), ("file", 1), bytes);
+    });
+}
+
+#[test]
+fn a_version_stays_if_its_file_was_deleted_and_saved_anew() {
+    stays_until_the_new_bytes_come(with_a_starved_member(false), |sim, bytes| {
+        delete_the_file(sim);
+        save_at(sim, sim.file("file"), bytes);
+    });
+}
+
+#[test]
+fn a_version_stays_if_a_staged_save_has_replaced_it() {
+    stays_until_the_new_bytes_come(with_a_starved_member(false), |sim, bytes| {
+        let publication = crate::snapshots::apply(sim, "", Op::BeginPublication);
+        sim.call(0, Ask::Stage(sim.file("file"), Some(bytes.clone()), publication));
+        sim.run_for(secs(100));
+        crate::snapshots::apply(sim, "", Op::Publish(Publish { publication, changes: 1, era: Era(0) }));
+    });
+}
+
+#[test]
+fn a_version_stays_if_the_next_was_moved_away_and_a_whole_file_has_taken_its_name() {
+    stays_until_the_new_bytes_come(with_a_starved_member(false), |sim, bytes| {
+        save_at(sim, sim.file("file"), bytes);
+        move_file(sim, ("file", 2), ("other", 0), bytes);
+        save(sim, 0, 100);
+    });
+}
+
+#[test]
+fn a_version_stays_if_the_next_was_moved_to_another_ring() {
+    stays_until_the_new_bytes_come(with_a_starved_member(true), |sim, bytes| {
+        save_at(sim, Key::new(sim.projects[1], "file"), bytes);
+        delete_the_file(sim);
+    });
+}
+
+#[test]
+fn missing_bytes_hold_back_nothing_that_was_saved_after_them_and_no_deleted_file_on_a_full_disk() {
+    let mut sim = with_a_starved_member(true);
+    let bytes = sim.rng.bytes(LARGE).into();
+    let lacking = Key::new(sim.projects[1], "file");
+    save_at(&mut sim, lacking, &bytes);
+    sim.run_for(secs(1));
+    let is_below = |versions: usize| move |sim: &Sim| sim.disk_used(SURVIVOR) < (versions * OLD_BYTES) as u64;
+    save(&mut sim, 0, OLD_BYTES);
+    assert!(sim.run_until(secs(100), |sim| !is_below(2)(sim)));
+    delete_the_file(&mut sim);
+    assert!(sim.run_until(secs(800), is_below(2)));
+    assert!(keep_the_first_version(&mut sim, &[SURVIVOR]));
+    sim.fill_disk(SURVIVOR);
+    assert!(!keep_the_first_version(&mut sim, &[SURVIVOR]));
+}
+
+/// The survivor executes the blocks before it may vote again, and its chunks part is told of none of them.
+#[test]
+fn a_version_stays_that_expired_while_the_member_was_catching_up_by_blocks() {
+    stays_until_the_new_bytes_come(with_a_starved_member(false), |sim, bytes| {
+        sim.cut_power(SURVIVOR);
+        save_at(sim, sim.file("file"), bytes);
+        expire(sim);
+        sim.run_for(secs(2));
+        sim.start(SURVIVOR);
+    });
+}
+
+// Known issue NO8a. The survivor has no seat in the second ring, whose members all lose the bytes.
+#[test]
+#[should_panic(expected = "the last bytes are freed")]
+fn a_version_stays_if_the_next_was_moved_to_a_ring_on_other_servers() {
+    let shape = Shape { projects: 2, spares: vec![SiteId(0)], ..Shape::tolerating(1) };
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    sim.run_for(secs(3));
+    save(&mut sim, 1, OLD_BYTES);
+    let job = sim.operate(async move |operator| {
+        let mut moves = operator.plan_replacement(&operator.survey().await, &[SURVIVOR])?;
+        moves.retain(|it| it.member_change.ring == RingId(2));
+        operator.carry_out(&vec![keel_sim::key("administrator", 0)], &moves, |_| {}).await
+    });
+    sim.finish(&job, crate::JOB).expect("the job ends").unwrap();
+    let bytes = Blob::from(vec![7; 100]);
+    let copy = Key::new(sim.projects[1], "file");
+    let chunk = ChunkId { project: copy.project, hash: Hash::of_bytes(&bytes) };
+    save_at(&mut sim, sim.file("file"), &bytes);
+    save_at(&mut sim, copy, &bytes);
+    delete_the_file(&mut sim);
+    sim.run_for(secs(60));
+    lose_everywhere(&mut sim, chunk);
+    expire(&mut sim);
+    assert!(keep_the_first_version(&mut sim, &servers(1..4)));
+    assert!(keep_the_first_version(&mut sim, &[SURVIVOR]), "the last bytes are freed");
 }

@@ -30,7 +30,7 @@ fn applied(sim: &mut Sim, first: CallId) -> RequestId {
 }
 
 #[track_caller]
-fn apply(sim: &mut Sim, path: &str, op: Op) -> RequestId {
+pub fn apply(sim: &mut Sim, path: &str, op: Op) -> RequestId {
     let call = sim.ask(0, Ask::Administer(sim.file(path), op));
     applied(sim, call)
 }

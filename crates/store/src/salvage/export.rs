@@ -15,11 +15,15 @@ use std::path::{Path, PathBuf};
 
 use keel_machine::{Disk, Fallback, chunks_of, is_whole};
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::state::State;
-use keel_proof::{Document, Key, KeyRange, ProjectId, SealedKeys, SealedVersion, Time, Version};
+use keel_proof::map::MissingNode;
+use keel_proof::state::{Reached, State};
+use keel_proof::{Document, Key, KeyRange, ProjectId, SealedKeys, SealedVersion, Version};
 
 use super::Remains;
 use crate::plain_copy::{Lists, chunk_name, keys_of, sealed_name, write_content};
+
+/// How many of a file's old versions are searched for one that has its bytes.
+const LOOK_BACK: u64 = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Wanted {
@@ -57,11 +61,10 @@ impl<'a> Export<'a> {
         Ok(Self { remains, folder, names, wanted, lists: Lists::create(folder)? })
     }
 
-    /// Exports the files in the range, as far as the state can be read. `time` is that of its header.
+    /// Exports the files in the range, as far as the state can be read.
     pub fn add(
         &mut self,
         state: &State,
-        time: Time,
         range: &KeyRange,
         counts: &mut Counts,
     ) -> io::Result<()> {
@@ -75,13 +78,17 @@ impl<'a> Export<'a> {
                 counts.lacking += 1;
                 self.lists.add(&key, &version, "no bytes")?;
             }
-            older.extend(Fallback::of_file(state, self.remains, &key).ok().flatten());
+            older.extend(self.whole_in_history(state, &key, &version).ok().flatten().map(|it| (key, it)));
         }
-        let noted = self.remains.fallbacks.iter().filter(|it| range.contains(&it.key));
-        older.extend(noted.filter_map(|it| it.clone().reviewed(state, time, self.remains, true).ok()?));
-        older.sort_by(|one, other| (&one.key, other.version.number).cmp(&(&other.key, one.version.number)));
-        for newest_first in older.chunk_by(|one, other| one.key == other.key) {
-            for Fallback { key, version, .. } in newest_first {
+        for Fallback { key, version, .. } in self.remains.fallbacks.iter().filter(|it| range.contains(&it.key)) {
+            let has_latest = state.latest(key).is_ok_and(|it| it.is_some_and(|it| self.has_whole(key, &it)));
+            if !has_latest && state.is_erased(key, version.number) == Ok(false) {
+                older.push((key.clone(), version.clone()));
+            }
+        }
+        older.sort_by(|one, other| (&one.0, other.1.number).cmp(&(&other.0, one.1.number)));
+        for newest_first in older.chunk_by(|one, other| one.0 == other.0) {
+            for (key, version) in newest_first {
                 if self.write("older", state, key, version)? {
                     counts.older += 1;
                     break;
@@ -89,6 +96,29 @@ impl<'a> Export<'a> {
             }
         }
         Ok(())
+    }
+
+    fn has_whole(&self, key: &Key, version: &Version) -> bool {
+        version.content.is_some_and(|it| is_whole(self.remains, key.project, it))
+    }
+
+    /// If the file's newest content is missing: the newest version in its history that is whole.
+    fn whole_in_history(&self, state: &State, key: &Key, latest: &Version) -> Result<Option<Version>, MissingNode> {
+        let changes = state.change();
+        let length = changes.history_length(key)?.min(LOOK_BACK) as usize;
+        if length == 0 || self.has_whole(key, latest) {
+            return Ok(None);
+        }
+        let after = Reached { path: key.path.clone(), number: latest.number, time: latest.time };
+        let history = changes.old_versions(key.project, Some(&after), length)?;
+        let mut has_passed_content = latest.content.is_some();
+        for (_, version) in history.into_iter().take_while(|(path, _)| *path == key.path) {
+            if self.has_whole(key, &version) {
+                return Ok(Some(version).filter(|_| has_passed_content));
+            }
+            has_passed_content |= version.content.is_some();
+        }
+        Ok(None)
     }
 
     /// Makes all that has been exported durable.

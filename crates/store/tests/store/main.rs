@@ -322,8 +322,7 @@ fn a_lost_index_gets_back_the_fallbacks_of_the_last_checkpoint() {
     let state = running.recovered.snapshots[0].state.clone();
     let [kept, dropped] = [1, 2].map(|number| {
         let version = state.latest(&key(number)).unwrap().unwrap();
-        let bytes = keel_proof::encode(&(key(number), &version, version.time, true));
-        borsh::from_slice::<keel_machine::Fallback>(&bytes).unwrap()
+        keel_machine::Fallback { key: key(number), expired: version.time, version }
     });
     for fallback in [&kept, &dropped] {
         running.store.write(Part::Consensus, Write::KeepFallback(fallback.clone().into()));

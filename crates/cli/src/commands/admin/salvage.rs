@@ -147,7 +147,7 @@ fn export(args: &Args, salvage: &Salvage, ranges: &Option<Vec<KeyRange>>) -> Res
             say!("{}", describe(found));
         }
         for range in ranges {
-            export.add(&found.state, found.header.time, &range, &mut counts)?;
+            export.add(&found.state, &range, &mut counts)?;
         }
     }
     export.finish()?;

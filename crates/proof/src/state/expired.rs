@@ -1,0 +1,100 @@
+//! Tells the versions that have expired from those that were erased (rule F10).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::schema::{Part, path_in_history, project_of, section};
+use super::{Changes, State};
+use crate::map::MissingNode;
+use crate::{Key, KeyRange, Version, VersionNumber};
+
+/// Which of a file's versions were erased. It has one size, so all that are 64 or more below the newest count as erased.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Erasures {
+    /// The count of the newest.
+    newest: u64,
+    /// Bit n stands for the version that is n below it.
+    bits: u64,
+}
+
+impl Erasures {
+    fn with(self, count: u64) -> Self {
+        let newest = self.newest.max(count);
+        Self { newest, bits: shifted(self.bits, newest - self.newest) | shifted(1, newest - count) }
+    }
+
+    fn has(self, count: u64) -> bool {
+        self.newest.checked_sub(count).is_some_and(|below| below >= 64 || self.bits >> below & 1 == 1)
+    }
+}
+
+fn shifted(bits: u64, by: u64) -> u64 {
+    if by < 64 { bits << by } else { 0 }
+}
+
+impl Changes {
+    pub fn note_erasure(&mut self, key: &Key, number: VersionNumber) -> Result<(), MissingNode> {
+        let erasures = self.erasures(key)?.with(number.count());
+        self.map.insert(&section(key.project, Part::Erasures), key.path.as_bytes(), &erasures)
+    }
+
+    fn erasures(&self, key: &Key) -> Result<Erasures, MissingNode> {
+        Ok(self.map.get(&section(key.project, Part::Erasures), key.path.as_bytes())?.unwrap_or_default())
+    }
+
+    fn has_expired(&self, key: &Key, number: VersionNumber) -> Result<bool, MissingNode> {
+        Ok(self.old_version(key, number)?.is_none()
+            && self.latest(key)?.is_some_and(|latest| latest.number > number)
+            && self.pinned_version(key, number)?.is_none()
+            && !self.erasures(key)?.has(number.count()))
+    }
+}
+
+impl State {
+    /// Whether a version that is no longer kept was erased, alone or with its project. Before ruleset 3 only the latter shows.
+    pub fn is_erased(&self, key: &Key, number: VersionNumber) -> Result<bool, MissingNode> {
+        Ok(self.latest(key)?.is_none() || self.change().erasures(key)?.has(number.count()))
+    }
+
+    /// Visits this state's versions in the range that have content, and have expired in a later state, as far as both can
+    /// be read. The cost follows the changes.
+    pub fn each_expired(&self, later: &Self, range: &KeyRange, mut visit: impl FnMut(Key, Version)) {
+        let changes = later.change();
+        self.0.each_gone(&later.0, has_versions_of_files, |name, place, value| {
+            if let Some(key) = file_at(name, place).filter(|key| range.contains(key))
+                && let Ok(version) = borsh::from_slice::<Version>(value)
+                && version.size() > 0
+                && !version.is_restoration()
+                && changes.has_expired(&key, version.number) == Ok(true)
+            {
+                visit(key, version);
+            }
+        });
+    }
+}
+
+fn has_versions_of_files(name: &[u8]) -> bool {
+    let parts = [Part::Files, Part::History, Part::Pinned];
+    project_of(name).is_some_and(|project| parts.iter().any(|part| name == section(project, *part)))
+}
+
+fn file_at(name: &[u8], place: &[u8]) -> Option<Key> {
+    let project = project_of(name)?;
+    if name == section(project, Part::Files) {
+        return Some(Key::new(project, str::from_utf8(place).ok()?));
+    }
+    Some(Key::new(project, path_in_history(place)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn erasures_are_exact_for_64_versions_and_forget_none() {
+        let erasures = [7, 100, 3, 40, 98].into_iter().fold(Erasures::default(), Erasures::with);
+        let erased = Vec::from_iter((30..200).filter(|count| erasures.has(*count)));
+        assert_eq!(erased, [30, 31, 32, 33, 34, 35, 36, 40, 98, 100]);
+        assert!(erasures.has(3) && erasures.has(7));
+        assert_eq!(crate::encode(&Erasures::default().with(5).with(3)), crate::encode(&(5u64, 0b101u64)));
+    }
+}
