@@ -1,6 +1,6 @@
 # NO4: a signer who had kept a revocation signed the recovery that undid it
 
-**State:** fixed, but for [NO4a](NO4a.md). A model found it, trying to break rule O5.
+**State:** fixed, and so is [NO4a](NO4a.md). A model found it, trying to break rule O5.
 
 ## Cause
 

@@ -81,6 +81,47 @@ fn a_signer_of_a_recovery_passes_back_the_revocations_that_she_has_kept() {
     assert!(users.lines().any(|line| line.contains("una") && line.contains("revoked")), "{users}");
 }
 
+/// Bo has signed two revocations, and saw neither get its other signature.
+#[test]
+fn a_recovery_reopens_nothing_until_it_is_told_whether_a_signers_revocation_was_finished() {
+    let cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "eve"]));
+    succeeds(&mut cluster.keel("eve", &["login", "eve.invite"]));
+    succeeds(&mut cluster.keel("eve", &["project", "create", "p"]));
+    let mut cluster = backed_up(cluster);
+    let second = Profile::open(cluster.path("bo")).unwrap();
+    let mut answers = Vec::new();
+    for (name, answer) in [("eve", "y\n"), ("una", "n\n")] {
+        let key = Profile::open(cluster.path(name)).unwrap().key().public();
+        let revoked = Record::User(User { key, name: name.into(), revoked: true });
+        let order = second.directory().order(keel_net::now(), Command::Publish(vec![(VersionNumber(1), revoked)]));
+        KeptFile::beside(&cluster.path("bo/user.key")).append(&order.signed_by(second.key())).unwrap();
+        answers.push((key, answer));
+    }
+    restore(&mut cluster);
+    let mut job = cluster.begin(&["recover"]);
+    while let Some(file) = job.next_file() {
+        succeeds(cluster.keel("bo", &["admin", "sign", "--yes", "--lost", "a-1,b-1,c-1,d-1"]).arg(&file));
+    }
+    let (has_succeeded, said) = cluster.finish(job, None);
+    assert!(!has_succeeded && said.contains("the rings stay closed"), "{said}");
+    let may_read = || {
+        cluster.keel("eve", &["accept-loss", "--timeout", "3s"]).output().unwrap();
+        cluster.keel("eve", &["ls", "keel://p", "--timeout", "3s"]).output().unwrap().status.success()
+    };
+    assert!(!may_read());
+
+    answers.sort();
+    fs::write(cluster.path("answers"), String::from_iter(answers.into_iter().map(|(_, it)| it))).unwrap();
+    let answers = fs::File::open(cluster.path("answers")).unwrap();
+    succeeds(cluster.admin(&["--key", "cy/user.key", "recover"]).stdin(answers));
+    assert!(!may_read());
+    succeeds(&mut cluster.keel("ann", &["accept-loss"]));
+    let users = succeeds(&mut cluster.admin(&["users"])).to_lowercase();
+    let is_revoked = |name| users.lines().find(|it| it.contains(name)).unwrap().contains("revoked");
+    assert_eq!(["eve ", "una "].map(is_revoked), [true, false], "{users}");
+}
+
 #[test]
 fn a_recovery_takes_no_revocation_from_a_server_unless_those_in_office_signed_it() {
     let cluster = Installation::running();

@@ -79,11 +79,20 @@ impl Rotations {
 
     /// Whether a threshold of the administrators whom the order names have signed it. They may be retired.
     pub fn is_signed(&self, order: &Order) -> bool {
-        let signers = match order.appointment {
+        self.named_by(order).is_some_and(|it| self.verifier.order(self.cluster, it, order).is_ok())
+    }
+
+    /// Whether any of them has. More may have signed another copy.
+    pub fn is_begun(&self, order: &Order) -> bool {
+        let any_one = self.named_by(order).map(|it| Administrators { threshold: 1, ..it.clone() });
+        any_one.is_some_and(|it| self.verifier.order(self.cluster, &it, order).is_ok())
+    }
+
+    fn named_by(&self, order: &Order) -> Option<&Administrators> {
+        match order.appointment {
             None => Some(&self.founders),
             Some(digest) => self.by_digest.get(&digest).and_then(Order::appointed).map(|(_, it)| it),
-        };
-        signers.is_some_and(|it| self.verifier.order(self.cluster, it, order).is_ok())
+        }
     }
 
     pub fn ending(&self, appointment: Option<Hash>) -> impl Iterator<Item = &Order> {

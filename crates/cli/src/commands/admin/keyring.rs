@@ -195,6 +195,14 @@ impl Keyring {
         Ok(given)
     }
 
+    /// The kept revocations that lack signatures. A signer cannot know whether those were added after hers.
+    pub fn unfinished_revocations(&self) -> Result<Vec<Order>> {
+        let mut kept = self.signer_files.read()?;
+        let rotations = Rotations::new(&self.directory, &kept);
+        kept.retain(|it| it.revoked().next().is_some() && rotations.is_begun(it) && !rotations.is_signed(it));
+        Ok(kept)
+    }
+
     /// Signs the orders, and waits until their file has enough signatures.
     fn gather(&self, orders: Vec<Order>, layouts: Vec<LayoutProof>) -> Result<Vec<Order>> {
         let file = self.folder.join(format!("{:.12}.keel", Hash::of("keel/orders/2", &undated(&orders))));
@@ -265,12 +273,12 @@ impl Keyring {
         Ok(orders)
     }
 
-    /// Rule O5: keeps the revocations that other signers have passed back in this file, if they have enough signatures.
+    /// Rule O5: keeps the revocations that other signers have passed back in this file, even with too few signatures.
     fn keep_revocations_in(&self, file: &Path) -> Result<()> {
         let Ok(Orders { grounds, .. }) = files::read(file) else { return Ok(()) };
         let rotations = Rotations::new(&self.directory, grounds.rotations());
         let signed =
-            grounds.revocations().iter().filter(|it| it.appointed().is_none() && rotations.is_signed(it));
+            grounds.revocations().iter().filter(|it| it.appointed().is_none() && rotations.is_begun(it));
         self.signer_files.keep(&Vec::from_iter(signed.cloned()))
     }
 

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use keel_admin::{Amendment, Operator, Remote, RingSurvey, Survey};
 use keel_client::{Pick, Recency};
 use keel_proof::catalog::{Record, User};
@@ -12,8 +12,9 @@ use keel_proof::group::Group;
 use keel_proof::{Command, Key, ProjectId, RingId, VersionNumber};
 
 use super::admin_ctx::AdminCtx;
+use super::signing::ask;
 use super::words;
-use crate::commands::user::show::printable;
+use crate::commands::user::show::{date, printable};
 
 const PAGE: u32 = 100;
 
@@ -23,7 +24,8 @@ pub async fn repeat_before_reopening(admin_ctx: &AdminCtx) -> Result<()> {
     let survey = operator.survey().await;
     let catalog = &survey.rings[&RingId::CATALOG];
     if catalog.committee().is_provisional && catalog.has_quorum() {
-        let lost = lost_orders(admin_ctx, &operator, &survey).await?;
+        let mut lost = lost_orders(admin_ctx, &operator, &survey).await?;
+        add_unfinished_revocations(admin_ctx, &operator, &survey, &mut lost).await?;
         // An operator who declines is asked again at the end.
         if !lost.is_empty() && is_agreed(admin_ctx, &lost) {
             operator.restore_administrators().await?;
@@ -73,6 +75,47 @@ async fn repeat_protections(
     Ok(())
 }
 
+/// Asks about each revocation that may have been finished and then lost, and fails without an answer.
+///
+/// ⚠ `--yes` is none. One administrator can begin a revocation of anyone, and it can never be undone.
+async fn add_unfinished_revocations(
+    admin_ctx: &AdminCtx,
+    operator: &Operator<Remote>,
+    survey: &Survey,
+    lost: &mut Vec<Amendment>,
+) -> Result<()> {
+    let Some(went_back_to) = survey.losses(ProjectId::CATALOG).iter().map(|it| it.start).min() else {
+        return Ok(());
+    };
+    let mut in_doubt = BTreeMap::new();
+    for order in admin_ctx.keyring.unfinished_revocations()?.iter().filter(|it| !it.has_expired(went_back_to)) {
+        in_doubt.extend(order.revoked().map(|user| (user.key, (user.clone(), order.planned))));
+    }
+    for (user, planned) in in_doubt.into_values() {
+        let new = Record::User(user);
+        let old = operator.user().record(new.key(), Recency::Fresh).await?;
+        if is_revoked(old.as_ref()) || lost.iter().any(|it| it.new.key() == new.key()) {
+            continue;
+        }
+        say!("A signer has kept this order of {}, and did not see whether it got all its signatures:", date(planned));
+        say!("  {}", printable(&words::record(admin_ctx.directory(), &new)));
+        let Some(was_given) = ask("Was it given, so that it must be given again?")? else {
+            bail!(
+                "the rings stay closed, since they might serve a user who was revoked. Ask that order's signers, run this \
+                 command again, and answer y or n. --yes is no answer to this"
+            );
+        };
+        if was_given {
+            lost.push(Amendment { old, new });
+        }
+    }
+    Ok(())
+}
+
+fn is_revoked(record: Option<&Record>) -> bool {
+    matches!(record, Some(Record::User(User { revoked: true, .. })))
+}
+
 /// The profile's own floors may be lost.
 fn without_floors(admin_ctx: &AdminCtx) -> Operator<Remote> {
     Operator::remote(admin_ctx.user_ctx.user.client().user(admin_ctx.user_ctx.profile.key().clone()))
@@ -95,7 +138,7 @@ async fn lost_orders(
     for revoked in operator.signed_revocations(&given, &survey.rings[&RingId::CATALOG].epoch_chain).await {
         let new = Record::User(revoked);
         let old = user.record(new.key(), Recency::Fresh).await?;
-        if !matches!(old, Some(Record::User(User { revoked: true, .. }))) {
+        if !is_revoked(old.as_ref()) {
             lost.push(Amendment { old, new });
         }
     }

@@ -45,12 +45,25 @@ pub fn confirm(yes: bool, question: &str) -> Result<()> {
     if yes {
         return Ok(());
     }
-    print!("{question} [y/N] ");
-    io::stdout().flush()?;
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    if !matches!(answer.trim().to_lowercase().as_str(), "y" | "yes") {
+    if answer_to(question, "y/N")? != Some(true) {
         bail!("nothing was changed; answer y, or add --yes, to go ahead");
     }
     Ok(())
+}
+
+/// Asks a question that has no default. `None` if the answer is neither yes nor no.
+pub fn ask(question: &str) -> Result<Option<bool>> {
+    answer_to(question, "y/n")
+}
+
+fn answer_to(question: &str, choices: &str) -> Result<Option<bool>> {
+    print!("{question} [{choices}] ");
+    io::stdout().flush()?;
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    Ok(match answer.trim().to_lowercase().as_str() {
+        "y" | "yes" => Some(true),
+        "n" | "no" => Some(false),
+        _ => None,
+    })
 }
