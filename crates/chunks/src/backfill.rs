@@ -243,8 +243,14 @@ mod tests {
 
         let (mut ctx, mut backfill, mut out) = (server_with(chunks), Backfill::default(), Vec::new());
         backfill.queued.extend(
-            [(RingId::CATALOG, ProjectId(1), content, Owner { writer: 1, file: 1 }, Time(0), Instant::default());
-                2 * AT_ONCE],
+            [(
+                RingId::CATALOG,
+                ProjectId(1),
+                content,
+                Owner { writer: 1, file: 1 },
+                Time(0),
+                Instant::default(),
+            ); 2 * AT_ONCE],
         );
         while let Some(now) = backfill.deadline() {
             assert!(backfill.poll(now, &mut ctx, &mut out).is_empty());

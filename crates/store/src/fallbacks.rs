@@ -100,7 +100,10 @@ impl Fallbacks {
         }
         let mut file = File::options().create(true).append(true).open(&self.path)?;
         for ids in ids.chunks(PAGE) {
-            write_page(&mut file, &Vec::from_iter(ids.iter().filter_map(|id| self.index.get(Table::Fallbacks, id))))?;
+            write_page(
+                &mut file,
+                &Vec::from_iter(ids.iter().filter_map(|id| self.index.get(Table::Fallbacks, id))),
+            )?;
         }
         self.device.sync(&file)?;
         self.device.sync_name(&self.path)

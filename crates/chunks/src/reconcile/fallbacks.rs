@@ -85,7 +85,13 @@ impl Stage {
     }
 
     /// For a pass of `ring`, which is among the `seats`. Returns `None` if something cannot be read, so that the pass must not sweep.
-    pub fn read(&self, disk: &dyn Disk, ring: RingId, seats: &[Snapshot], horizon: &Horizon) -> Option<Findings> {
+    pub fn read(
+        &self,
+        disk: &dyn Disk,
+        ring: RingId,
+        seats: &[Snapshot],
+        horizon: &Horizon,
+    ) -> Option<Findings> {
         match self {
             Self::Finding(snapshot, from, newest) => find(disk, snapshot, from, *newest).ok(),
             Self::Reviewing(after) => review(disk, ring, seats, *after, horizon),

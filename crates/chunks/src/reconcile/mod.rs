@@ -240,7 +240,14 @@ impl Reconciler {
         self.whole.contains(&ring)
     }
 
-    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, backfill: &Backfill, scrub: &mut Scrub, out: &mut Vec<Action>) {
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        ctx: &mut Ctx,
+        backfill: &Backfill,
+        scrub: &mut Scrub,
+        out: &mut Vec<Action>,
+    ) {
         self.expiries.poll(out);
         self.collect_spared(now, ctx, backfill);
         if let Some((_, ring)) = self.next_due().filter(|(due, _)| *due <= now) {

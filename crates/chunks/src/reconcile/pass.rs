@@ -181,7 +181,10 @@ impl Pass {
 
     /// When the next read may begin. `None` while the pass waits for the last, for its refill, or for fallbacks to be noted.
     pub fn deadline(&self) -> Option<Instant> {
-        let can_go_on = self.read.is_none() && self.bookmark.is_some() && self.refill.has_room() && self.awaited_jumps.is_none();
+        let can_go_on = self.read.is_none()
+            && self.bookmark.is_some()
+            && self.refill.has_room()
+            && self.awaited_jumps.is_none();
         can_go_on.then_some(if self.earned >= STEPS { Instant::default() } else { self.next_tick })
     }
 
@@ -256,7 +259,13 @@ impl Pass {
     }
 
     /// Starts the next read: of the listing, of the walk, or of the sweep.
-    pub fn step(&mut self, next_tick: Instant, horizon: impl FnOnce() -> Horizon, ctx: &Ctx, out: &mut Vec<Action>) {
+    pub fn step(
+        &mut self,
+        next_tick: Instant,
+        horizon: impl FnOnce() -> Horizon,
+        ctx: &Ctx,
+        out: &mut Vec<Action>,
+    ) {
         (self.next_tick, self.earned) = (next_tick, self.earned.saturating_sub(STEPS));
         self.read = Some(self.read_on(horizon, ctx, out));
     }
@@ -278,7 +287,9 @@ impl Pass {
             }
             None => {
                 let (ring, stage) = (self.ring, self.fallbacks.clone().map(|stage| (stage, horizon())));
-                let seats = Vec::from_iter(ctx.seats.rings().filter(|_| stage.is_some()).filter_map(|it| ctx.seats.get(it).cloned()));
+                let seats = Vec::from_iter(
+                    ctx.seats.rings().filter(|_| stage.is_some()).filter_map(|it| ctx.seats.get(it).cloned()),
+                );
                 Aside::start(class, out, move |disk| match stage {
                     // A member that has no fallback needs no step for them.
                     Some((stage, horizon)) if !stage.is_idle(disk) => {
@@ -291,7 +302,14 @@ impl Pass {
     }
 
     /// Takes in what has been read, or fetched.
-    pub fn poll(&mut self, now: Instant, snapshot: &Snapshot, expiries: &Expiries, ctx: &mut Ctx, out: &mut Vec<Action>) {
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        snapshot: &Snapshot,
+        expiries: &Expiries,
+        ctx: &mut Ctx,
+        out: &mut Vec<Action>,
+    ) {
         self.awaited_jumps.take_if(|awaited| *awaited <= expiries.noted);
         match Aside::finish(&mut self.read) {
             Some(Read::Listed(page)) => {

@@ -94,7 +94,8 @@ fn a_recovery_reopens_nothing_until_it_is_told_whether_a_signers_revocation_was_
     for (name, answer) in [("eve", "y\n"), ("una", "n\n")] {
         let key = Profile::open(cluster.path(name)).unwrap().key().public();
         let revoked = Record::User(User { key, name: name.into(), revoked: true });
-        let order = second.directory().order(keel_net::now(), Command::Publish(vec![(VersionNumber(1), revoked)]));
+        let order =
+            second.directory().order(keel_net::now(), Command::Publish(vec![(VersionNumber(1), revoked)]));
         KeptFile::beside(&cluster.path("bo/user.key")).append(&order.signed_by(second.key())).unwrap();
         answers.push((key, answer));
     }

@@ -148,9 +148,17 @@ impl Changes {
 
     /// The same for the sections that the first rules lack.
     pub fn clear_later_sections(&mut self, project: ProjectId) -> Result<(), MissingNode> {
-        [Part::Deleted, Part::Pinned, Part::Staged, Part::Snapshots, Part::Publications, Part::Overlaps, Part::Erasures]
-            .into_iter()
-            .try_for_each(|part| self.map.remove_before(&section(project, part), schema::PAST_ALL))
+        [
+            Part::Deleted,
+            Part::Pinned,
+            Part::Staged,
+            Part::Snapshots,
+            Part::Publications,
+            Part::Overlaps,
+            Part::Erasures,
+        ]
+        .into_iter()
+        .try_for_each(|part| self.map.remove_before(&section(project, part), schema::PAST_ALL))
     }
 
     /// The first entry in the queue of sweeps, as the queue was before this batch.

@@ -97,7 +97,8 @@ impl Process {
                 .keeping_orphans(shape.orphan_bytes)
                 .keeping_unstored(shape.unstored_updates);
             machines.push((Part::Consensus, Box::new(consensus)));
-            let chunk_server = ChunkServer::new(context.clone(), now, shape.periods).starting_from(&recovered.snapshots);
+            let chunk_server =
+                ChunkServer::new(context.clone(), now, shape.periods).starting_from(&recovered.snapshots);
             machines.push((Part::Chunks, Box::new(BulkLast::new(context.uplink.clone(), chunk_server))));
         }
         out.extend(machines.iter().map(|(part, _)| Effect::Later(Duration::ZERO, Task::Poll(*part))));

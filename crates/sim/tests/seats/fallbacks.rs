@@ -2,7 +2,9 @@
 
 use keel_proof::content::{ChunkId, split};
 use keel_proof::publication::Publish;
-use keel_proof::{Blob, Condition, Era, Hash, Key, Move, Op, RingId, ServerId, Setting, SiteId, VersionNumber};
+use keel_proof::{
+    Blob, Condition, Era, Hash, Key, Move, Op, RingId, ServerId, Setting, SiteId, VersionNumber,
+};
 use keel_sim::{Ask, Detail, Node, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::chunks::ToChunks;
@@ -137,8 +139,7 @@ fn a_survivor_that_took_a_state_without_its_content_before_the_recovery_keeps_it
 /// Every server loses its bytes, just after `meanwhile`.
 fn lose_a_second_version(sim: &mut Sim, meanwhile: impl FnOnce(&mut Sim)) {
     let bytes = vec![7; 100];
-    let chunk =
-        ChunkId { project: sim.projects[0], hash: Hash::of_bytes(&bytes) };
+    let chunk = ChunkId { project: sim.projects[0], hash: Hash::of_bytes(&bytes) };
     sim.call(1, Ask::Save(sim.file("file"), bytes.into(), Condition::Always));
     sim.run_for(secs(60));
     meanwhile(sim);

@@ -62,12 +62,7 @@ impl<'a> Export<'a> {
     }
 
     /// Exports the files in the range, as far as the state can be read.
-    pub fn add(
-        &mut self,
-        state: &State,
-        range: &KeyRange,
-        counts: &mut Counts,
-    ) -> io::Result<()> {
+    pub fn add(&mut self, state: &State, range: &KeyRange, counts: &mut Counts) -> io::Result<()> {
         let mut older = Vec::new();
         for (key, version) in state.readable_files(range) {
             if self.wanted == Wanted::All && version.content.is_some() {
@@ -80,7 +75,9 @@ impl<'a> Export<'a> {
             }
             older.extend(self.whole_in_history(state, &key, &version).ok().flatten().map(|it| (key, it)));
         }
-        for Fallback { key, version, .. } in self.remains.fallbacks.iter().filter(|it| range.contains(&it.key)) {
+        for Fallback { key, version, .. } in
+            self.remains.fallbacks.iter().filter(|it| range.contains(&it.key))
+        {
             let has_latest = state.latest(key).is_ok_and(|it| it.is_some_and(|it| self.has_whole(key, &it)));
             if !has_latest && state.is_erased(key, version.number) == Ok(false) {
                 older.push((key.clone(), version.clone()));
@@ -103,7 +100,12 @@ impl<'a> Export<'a> {
     }
 
     /// If the file's newest content is missing: the newest version in its history that is whole.
-    fn whole_in_history(&self, state: &State, key: &Key, latest: &Version) -> Result<Option<Version>, MissingNode> {
+    fn whole_in_history(
+        &self,
+        state: &State,
+        key: &Key,
+        latest: &Version,
+    ) -> Result<Option<Version>, MissingNode> {
         let changes = state.change();
         let length = changes.history_length(key)?.min(LOOK_BACK) as usize;
         if length == 0 || self.has_whole(key, latest) {

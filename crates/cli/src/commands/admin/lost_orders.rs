@@ -88,7 +88,8 @@ async fn add_unfinished_revocations(
         return Ok(());
     };
     let mut in_doubt = BTreeMap::new();
-    for order in admin_ctx.keyring.unfinished_revocations()?.iter().filter(|it| !it.has_expired(went_back_to)) {
+    for order in admin_ctx.keyring.unfinished_revocations()?.iter().filter(|it| !it.has_expired(went_back_to))
+    {
         in_doubt.extend(order.revoked().map(|user| (user.key, (user.clone(), order.planned))));
     }
     for (user, planned) in in_doubt.into_values() {
@@ -97,7 +98,10 @@ async fn add_unfinished_revocations(
         if is_revoked(old.as_ref()) || lost.iter().any(|it| it.new.key() == new.key()) {
             continue;
         }
-        say!("A signer has kept this order of {}, and did not see whether it got all its signatures:", date(planned));
+        say!(
+            "A signer has kept this order of {}, and did not see whether it got all its signatures:",
+            date(planned)
+        );
         say!("  {}", printable(&words::record(admin_ctx.directory(), &new)));
         let Some(was_given) = ask("Was it given, so that it must be given again?")? else {
             bail!(
