@@ -120,7 +120,7 @@ fn a_recovery_reopens_nothing_until_it_is_told_whether_a_signers_revocation_was_
     succeeds(&mut cluster.keel("ann", &["accept-loss"]));
     let users = succeeds(&mut cluster.admin(&["users"])).to_lowercase();
     let is_revoked = |name| users.lines().find(|it| it.contains(name)).unwrap().contains("revoked");
-    assert_eq!(["eve ", "una "].map(is_revoked), [true, false], "{users}");
+    assert_eq!(["eve", "una"].map(is_revoked), [true, false], "{users}");
 }
 
 #[test]

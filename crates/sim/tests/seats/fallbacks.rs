@@ -379,7 +379,8 @@ fn a_version_stays_if_the_next_was_moved_to_a_ring_on_other_servers() {
     let bytes = Blob::from(vec![7; 100]);
     let copy = Key::new(sim.projects[1], "file");
     let chunk = ChunkId { project: copy.project, hash: Hash::of_bytes(&bytes) };
-    save_at(&mut sim, sim.file("file"), &bytes);
+    let original = sim.file("file");
+    save_at(&mut sim, original, &bytes);
     save_at(&mut sim, copy, &bytes);
     delete_the_file(&mut sim);
     sim.run_for(secs(60));
