@@ -15,7 +15,7 @@ The journal keeps each closed state, and retries the first.
 ## Fix
 
 None. Giving the refused state up lets `done1` through with no output in `simulate > out; touch done1; simulate > out`. Moving the later state to its place lets a status file pass its output. Both trade a stall with an error for a silent wrong answer.
-An atomic commit of the later state with all that lies between would mend it. `keel pending` should also name the refused state's size.
+An atomic commit of the later state with all that lies between would mend it. `keel pending` now gives the refused state's size. The two histories are in [order and databases in every copy](../order-in-every-copy.md).
 
 ## Tests
 

@@ -25,6 +25,9 @@ use crate::tree::{Inode, wall_time};
 use crate::volume::{Description, Listed, NAME_BYTES, New, Stat, Volume};
 use crate::{Error, Message};
 
+/// A thread's id has at most 22 bits.
+const OPENER_SHIFT: u32 = 42;
+
 /// The size of the reads and writes that programs should make. Python takes it as the size of each file's buffer.
 const TRANSFER_BYTES: u32 = 128 * 1024;
 /// What `df` shows for a project without a quota.
@@ -132,9 +135,10 @@ impl Shared {
             .max(self.names_lifetime())
     }
 
-    /// An open file's handle is its own, and its lowest bit says whether it writes.
-    fn new_handle(&self, writes: bool) -> FileHandle {
-        FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed) << 1 | u64::from(writes))
+    /// An open file's handle is its own. Its lowest bit says whether it writes, and its highest have the opener's thread.
+    fn new_handle(&self, writes: bool, thread: u32) -> FileHandle {
+        let own = self.next_handle.fetch_add(1, Ordering::Relaxed) << 1 | u64::from(writes);
+        FileHandle(u64::from(thread) << OPENER_SHIFT | own)
     }
 
     /// The calling process, and its ancestors if they matter to this file.
@@ -317,7 +321,7 @@ impl Filesystem for Fuse {
                 &lifetime,
                 &attributes,
                 Generation(0),
-                shared.new_handle(true),
+                shared.new_handle(true, thread),
                 opened,
             );
         });
@@ -371,7 +375,7 @@ impl Filesystem for Fuse {
         let thread = request.pid();
         let open = move |shared: &Shared, reply: ReplyOpen| {
             or_reply!(reply, shared, inode, shared.volume.open(inode.0, writes));
-            reply.opened(shared.new_handle(writes), shared.note_open(thread, inode.0, flags));
+            reply.opened(shared.new_handle(writes, thread), shared.note_open(thread, inode.0, flags));
         };
         if !self.0.volume.is_fixed() {
             return open(&self.0, reply);
@@ -449,10 +453,17 @@ impl Filesystem for Fuse {
         reply.ok();
     }
 
-    fn flush(&self, _: &Request, inode: INodeNo, file: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+    fn flush(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        file: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
         self.0.volume.close_descriptor(inode.0, file.0, owner.0);
         if file.0 & 1 == 1 {
-            self.0.volume.reserve_place(inode.0);
+            self.0.volume.reserve_place(inode.0, opener_if_caller(file, request.pid()));
         }
         reply.ok();
     }
@@ -572,6 +583,14 @@ impl Filesystem for Fuse {
         let free = blocks.saturating_sub(usage.used_bytes.div_ceil(4096));
         reply.statfs(blocks, free, free, 0, 0, 4096, NAME_BYTES as u32, 4096);
     }
+}
+
+fn opener_if_caller(file: FileHandle, thread: u32) -> Option<Process> {
+    let opener = (file.0 >> OPENER_SHIFT) as u32;
+    if opener == thread {
+        return Process::from_raw(thread as i32);
+    }
+    process::of_thread(opener).filter(|it| process::of_thread(thread) == Some(*it))
 }
 
 fn whole_lock(file: FileHandle, owner: LockOwner, kind: LockType, pid: u32) -> Lock {

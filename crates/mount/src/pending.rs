@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Result;
 use crate::journal::{Change, Closes, Event, Log, Token};
 use crate::order::{Order, Progress};
+use crate::process::Process;
 use crate::tree::{Inode, folders_of};
 use crate::volume::EarlyUpload;
 
@@ -27,6 +28,8 @@ pub struct Pending {
     /// When to look at each change that is not being sent.
     queue: BTreeSet<(Duration, Token)>,
     holds: BTreeMap<String, Hold>,
+    /// The states in which a file's opener has closed a descriptor, by the number that was set aside.
+    flushed: BTreeMap<u64, Flushed>,
     pub order: Order,
     is_closed: bool,
 }
@@ -56,6 +59,12 @@ pub struct Entry {
     /// Whether its save decides the rename of a new folder, and so is sent though its path is frozen.
     pub claims_a_name: bool,
     pub waiters: Vec<Waiter>,
+}
+
+pub struct Flushed {
+    pub token: Token,
+    pub revision: u64,
+    pub opener: Process,
 }
 
 /// The attempt that is under way.
@@ -102,8 +111,9 @@ impl Paths {
 impl Pending {
     /// `changes` must be those that the log has.
     pub fn new(log: Log, changes: impl Iterator<Item = ((Token, Change), Closes)>, now: Duration) -> Self {
-        let (entries, saves, removals, queue, holds, order) = Default::default();
-        let mut pending = Self { log, entries, saves, removals, queue, holds, order, is_closed: false };
+        let (entries, saves, removals, queue, holds, flushed, order) = Default::default();
+        let mut pending =
+            Self { log, entries, saves, removals, queue, holds, flushed, order, is_closed: false };
         for ((token, change), closes) in changes {
             closes.events(&change).into_iter().for_each(|event| pending.apply(token, event, now));
             pending.entry(token).is_inherited = true;
@@ -167,12 +177,28 @@ impl Pending {
 
     /// A descriptor has been closed, which may be its program's last though the kernel has another: a child that has been
     /// forked has a copy until its `exec`. So this sets a number aside.
-    pub fn reserve(&mut self, token: Token) {
+    pub fn reserve(&mut self, token: Token, opener: Option<Process>) {
+        let Some(entry) = self.entries.get_mut(&token) else { return };
         let number = self.order.last() + 1;
-        if let Some(entry) = self.entries.get_mut(&token).filter(|entry| entry.reserved.is_none()) {
-            entry.reserved = Some(number);
+        self.order.note_number(*entry.reserved.get_or_insert(number));
+        if let Some(opener) = opener {
+            // A child's earlier close has set a number aside, which later places may have passed.
             self.order.note_number(number);
+            self.flushed.insert(number, Flushed { token, revision: entry.change.revision, opener });
         }
+    }
+
+    /// Takes the first of those states up to this number that is still its file's present one, and has no place.
+    pub fn take_flushed(&mut self, last: u64) -> Option<(u64, Flushed)> {
+        while let Some(first) = self.flushed.first_entry().filter(|first| *first.key() <= last) {
+            let (number, flushed) = first.remove_entry();
+            let Some(Entry { change, closes, .. }) = self.get(flushed.token) else { continue };
+            let has_place = closes.unsaved().back().is_some_and(|close| close.revision == change.revision);
+            if change.revision == flushed.revision && !has_place {
+                return Some((number, flushed));
+            }
+        }
+        None
     }
 
     /// The number that was set aside for this change, if other places are behind it, and none of those is being sent.

@@ -25,6 +25,16 @@ pub fn has_ended(process: Process) -> bool {
     test_kill_process(process) == Err(Errno::SRCH)
 }
 
+/// Whether a thread's process may have a descriptor of a file with this name. One that has ended has none.
+pub fn may_have_open(thread: Process, name: &str) -> bool {
+    match std::fs::read_dir(format!("/proc/{}/fd", thread.as_raw_pid())) {
+        Ok(descriptors) => {
+            descriptors.flatten().any(|it| it.path().read_link().is_ok_and(|file| file.ends_with(name)))
+        }
+        Err(_) => !has_ended(thread),
+    }
+}
+
 pub fn is_git(process: Process) -> bool {
     std::fs::read(format!("/proc/{}/comm", process.as_raw_pid())).is_ok_and(|name| name == b"git\n")
 }

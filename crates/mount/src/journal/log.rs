@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use super::change::{Change, Event, Token};
 use super::closes::Closes;
+use super::notice::Notice;
 use super::spool::{Run, Spool};
 
 const NAME: &str = "log";
@@ -48,21 +49,30 @@ pub struct Recovered {
     pub closes: Vec<Closes>,
     /// The paths whose latest writes are not on the disk.
     pub cut_short: Vec<String>,
-    /// The saved files whose removals are given up, since they came after one of those had been closed.
-    pub not_removed: Vec<String>,
+    /// The first close that is not on the disk.
+    pub(super) first_lost: Option<(u64, Token)>,
+    /// What has become of the changes that came after that.
+    pub given_up: Vec<Notice>,
+}
+
+impl Recovered {
+    pub(super) fn add(&mut self, token: Token, change: Change, closes: Closes) {
+        self.changes.push((token, change));
+        self.closes.push(closes);
+    }
 }
 
 impl Log {
-    pub fn open(folder: &Path, spool: &Spool) -> io::Result<(Self, Recovered)> {
-        let recovered = Self::recover(folder, spool)?;
+    /// Starts the log anew, with these changes.
+    pub fn open(folder: &Path, recovered: &Recovered) -> io::Result<Self> {
         let changes =
             recovered.changes.iter().zip(&recovered.closes).map(|((token, it), closes)| (*token, it, closes));
-        Ok((Self::create(folder.join(NAME), changes)?, recovered))
+        Self::create(folder.join(NAME), changes)
     }
 
     /// Reads the log of a mount that has stopped, and changes nothing.
     pub fn recover(folder: &Path, spool: &Spool) -> io::Result<Recovered> {
-        let (mut recovered, mut intact, mut first_lost) = (Recovered::default(), Vec::new(), u64::MAX);
+        let (mut recovered, mut lost) = (Recovered::default(), Vec::new());
         for (token, mut events) in read(folder)? {
             events.iter_mut().flat_map(runs_of).for_each(|run| spool.attach(run));
             let count = events.len();
@@ -70,24 +80,21 @@ impl Log {
             let state = last_intact_state(&mut events)?;
             if events.len() < count {
                 recovered.cut_short.push(logged.path);
-                first_lost = first_lost.min(logged_closes.last_number().unwrap_or(u64::MAX));
+                let kept = state.as_ref().map_or(0, |(change, _)| change.revision);
+                let first = logged_closes.unsaved().iter().find(|close| close.revision > kept);
+                lost.extend(first.map(|close| (close.number, token)));
             }
-            intact.extend(state.map(|state| (token, state)));
-        }
-        for (token, (change, mut closes)) in intact {
-            if change.is_removal && change.replaces.is_some() && closes.follows >= first_lost {
-                recovered.not_removed.push(change.path);
-                continue;
-            }
+            let Some((change, mut closes)) = state else { continue };
             // An earlier state may need bytes that the last does not.
             if closes.has_later_bytes()
                 && !broken_runs(closes.events(&change).iter_mut().flat_map(runs_of))?.is_empty()
             {
+                lost.extend(closes.first_number().map(|number| (number, token)));
                 closes.apply(&Event::Skipped, &change);
             }
-            recovered.changes.push((token, change));
-            recovered.closes.push(closes);
+            recovered.add(token, change, closes);
         }
+        recovered.first_lost = lost.into_iter().min();
         Ok(recovered)
     }
 
@@ -204,7 +211,7 @@ fn format_of(log: &[u8]) -> Option<u32> {
     str::from_utf8(line).ok()?.strip_prefix(BEFORE_FORMAT)?.strip_suffix('\n')?.parse().ok()
 }
 
-fn replay(events: &[Event]) -> Option<(Change, Closes)> {
+pub(super) fn replay(events: &[Event]) -> Option<(Change, Closes)> {
     let [Event::Begun(change), later @ ..] = events else { return None };
     let (mut change, mut closes) = (change.clone(), Closes::default());
     for event in later {

@@ -18,7 +18,9 @@ mod contents;
 mod failures;
 mod log;
 mod moves;
+mod notice;
 mod owners;
+mod power_cut;
 mod rescue;
 mod spool;
 
@@ -36,6 +38,7 @@ pub(crate) use contents::{Contents, Plan, Reader, Source};
 pub use failures::{Failures, Undismissed};
 pub use log::Log;
 pub use moves::{Move, MovingFile};
+pub use notice::Notice;
 pub use rescue::Rescued;
 pub use spool::Spool;
 
@@ -72,42 +75,12 @@ pub(crate) struct Hold {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Unsaved {
     pub path: String,
-    /// `None` for a removal or a move.
+    /// `None` for a removal or a move. If an attempt has failed, it is that of the state which is tried next.
     pub size: Option<u64>,
     /// The new path, if this is a folder that has moved in part.
     pub moves_to: Option<String>,
     /// Why the last attempt failed.
     pub trouble: Option<String>,
-}
-
-/// A change that did not end as its program meant.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
-pub enum Notice {
-    #[error("{path}: someone else saved it first, so yours is kept as {copy}")]
-    BothKept { path: String, copy: String },
-    #[error("{path}: someone else removed it while you changed it, so yours is saved there again")]
-    SavedAgain { path: String },
-    #[error("{path}: not removed: {why}")]
-    NotRemoved { path: String, why: String },
-    #[error("{path}: someone else changed it first, so its permissions and time were not set")]
-    NotDescribed { path: String },
-    #[error("{path}: the machine stopped before the last writes to it reached the disk, so they may be lost")]
-    CutShort { path: String },
-    #[error("{path}: you replaced a version that you had not read, so that is kept as {copy}")]
-    TheirsKept { path: String, copy: String },
-    #[error("{path}: not moved to {to}, since one of the two was saved before its folder's rename had ended")]
-    NotMoved { path: String, to: String },
-    #[error("{path}: a file and a folder were both made with this name; rename the file to see the folder")]
-    Hidden { path: String },
-    #[error(
-        "{path}: saved, perhaps for the second time: someone may have moved or removed it while the mount was stopped"
-    )]
-    MaybeSavedAgain { path: String },
-    #[error(
-        "a recovery or a restore has dropped saves, and this mount's may be among them; keep your own copies, and run \
-         `keel accept-loss` to see what is left"
-    )]
-    MaybeDropped,
 }
 
 impl About {
@@ -229,14 +202,14 @@ impl Journal {
     }
 
     pub fn unsaved(&self) -> io::Result<Vec<Unsaved>> {
-        let unsaved = |Change { path, contents, is_removal, trouble, .. }| Unsaved {
-            path,
-            size: (!is_removal).then_some(contents.size()),
-            moves_to: None,
-            trouble,
-        };
-        let mut all =
-            Vec::from_iter(Log::peek(&self.folder)?.into_iter().map(|(_, change, _)| unsaved(change)));
+        let mut all = Vec::new();
+        for (_, present, closes) in Log::peek(&self.folder)? {
+            let failed = closes.states().next().map(|(_, first)| first).filter(|it| it.trouble.is_some());
+            let Change { path, contents, is_removal, trouble, .. } =
+                failed.filter(|_| !present.is_removal).unwrap_or(present);
+            let size = if is_removal { None } else { Some(contents.size()) };
+            all.push(Unsaved { path, size, moves_to: None, trouble });
+        }
         let moving =
             |Move { from, to, .. }| Unsaved { path: from, size: None, moves_to: Some(to), trouble: None };
         all.extend(Move::all(&self.folder)?.into_iter().map(moving));

@@ -155,7 +155,7 @@ impl Site {
     async fn append(&self, path: &str, text: &str) -> Inode {
         let inode = self.open(path).await.unwrap();
         self.add(inode, text);
-        self.volume.reserve_place(inode);
+        self.volume.reserve_place(inode, Some(rustix::process::getpid()));
         self.volume.close(inode, true);
         inode
     }

@@ -333,9 +333,7 @@ fn lose_the_bytes(site: &mut Site) {
     }
 }
 
-// Known issue PU1a.
 #[test]
-#[should_panic(expected = "the marker has passed")]
 fn a_marker_waits_if_a_power_cut_takes_the_bytes_of_its_result() {
     with_seeds(1, async |store| {
         let mut site = Site::new(&store).await;
@@ -347,6 +345,43 @@ fn a_marker_waits_if_a_power_cut_takes_the_bytes_of_its_result() {
         site.restart().await;
         pass(100_000).await;
         assert!(!listing(&store).contains("done"), "the marker has passed its lost result");
+    });
+}
+
+#[test]
+fn the_bytes_that_follow_a_lost_file_are_kept_under_another_name() {
+    with_seeds(3, async |store| {
+        let mut site = Site::new(&store).await;
+        store.lock().failure = Some(Error::Unavailable("cut off".into()));
+        site.append("list", "first").await;
+        site.append("result", "packed").await;
+        site.append("list", ",second").await;
+        site.kill();
+        for file in std::fs::read_dir(site.journal.path()).unwrap().map(|it| it.unwrap().path()) {
+            let mut bytes = std::fs::read(&file).unwrap();
+            if let Some(at) = bytes.windows(6).position(|it| it == b"packed") {
+                bytes[at] = 0;
+                std::fs::write(file, bytes).unwrap();
+            }
+        }
+        store.lock().failure = None;
+        site.restart().await;
+        site.settle().await;
+        assert_eq!(listing(&store), "list=first list.conflict=first,second result=");
+    });
+}
+
+#[test]
+fn a_file_whose_opener_has_another_descriptor_holds_nothing_back() {
+    with_seeds(3, async |store| {
+        let site = Site::new(&store).await;
+        let folder = tempfile::tempdir().unwrap();
+        let _descriptor = std::fs::File::create(folder.path().join("still-open")).unwrap();
+        store.lock().most_bytes = Some(5);
+        let open = site.open("still-open").await.unwrap();
+        site.add(open, "too large");
+        site.volume.reserve_place(open, Some(rustix::process::getpid()));
+        site.save("later", "x").await;
     });
 }
 
@@ -414,10 +449,10 @@ async fn close_beside_a_child(store: &Shared<Store>, millis: u64) {
     let site = Site::new(store).await;
     let out = site.open("out").await.unwrap();
     site.add(out, "rows");
-    site.volume.reserve_place(out);
+    site.volume.reserve_place(out, Some(rustix::process::getpid()));
     site.append("done", "").await;
     pass(millis).await;
-    site.volume.reserve_place(out);
+    site.volume.reserve_place(out, None);
     site.volume.close(out, true);
     site.settle().await;
     assert_eq!(listing(store), "done= out=rows");
@@ -431,9 +466,7 @@ fn a_file_has_the_place_of_its_programs_close_though_a_child_has_a_copy() {
     with_seeds(20, async |store| close_beside_a_child(&store, fastrand::u64(..90)).await);
 }
 
-// Known issue ND6a.
 #[test]
-#[should_panic(expected = "the marker came first")]
 fn a_file_has_that_place_however_slow_the_child_is() {
     with_seeds(5, async |store| close_beside_a_child(&store, 1000).await);
 }
@@ -443,7 +476,7 @@ fn a_file_that_is_written_after_a_descriptors_close_takes_a_later_place() {
     with_seeds(20, async |store| {
         let site = Site::new(&store).await;
         let done = site.open("done").await.unwrap();
-        site.volume.reserve_place(done);
+        site.volume.reserve_place(done, Some(rustix::process::getpid()));
         site.append("out", "rows").await;
         site.add(done, "yes");
         site.volume.close(done, true);

@@ -13,6 +13,7 @@ use super::{Stat, State, Volume};
 use crate::basis::Known;
 use crate::journal::{Attempt, Contents, Event, Plan, Source, Token};
 use crate::order::SETTLE;
+use crate::process::Process;
 use crate::remote::Reader;
 use crate::tree::{Inode, Standing, wall_time};
 use crate::{Error, Result};
@@ -52,11 +53,12 @@ impl Volume {
         }
     }
 
-    /// A descriptor that can write has been closed. Others may remain.
-    pub fn reserve_place(&self, inode: Inode) {
+    /// A descriptor that can write has been closed. Others may remain. `opener` is given if the program that opened the
+    /// file has closed it.
+    pub fn reserve_place(&self, inode: Inode, opener: Option<Process>) {
         let State { tree, pending, .. } = &mut *self.state.lock();
         if let Some(token) = tree.node(inode).ok().and_then(|node| node.token) {
-            pending.reserve(token);
+            pending.reserve(token, opener);
         }
     }
 

@@ -153,12 +153,11 @@ impl Volume {
         let marker = if settings.top.is_empty() { None } else { remote.find(&settings.top).await? };
         let tree = Tree::new(Node::of_stored(settings.top.clone(), marker.and_then(|item| item.stored)));
         let spool = Spool::open(journal)?;
-        let (log, recovered) = Log::open(journal, &spool)?;
-        recovered.cut_short.into_iter().for_each(|path| (settings.tell)(Notice::CutShort { path }));
-        for path in recovered.not_removed {
-            let why = "the machine stopped before a file that was closed earlier reached the disk".into();
-            (settings.tell)(Notice::NotRemoved { path, why });
-        }
+        let mut recovered = Log::recover(journal, &spool)?;
+        recovered.stop_at_loss(|path| outcome::copy_of(path, &settings.top, fastrand::u32(..)));
+        let log = Log::open(journal, &recovered)?;
+        let cut_short = recovered.cut_short.into_iter().map(|path| Notice::CutShort { path });
+        cut_short.chain(recovered.given_up).for_each(|notice| (settings.tell)(notice));
         let pending = Pending::new(log, recovered.changes.into_iter().zip(recovered.closes), remote.now());
         let (frozen, load, prefetch, locked, leases, top_marker) = Default::default();
         let state = Mutex::new(State {

@@ -225,6 +225,11 @@ impl Volume {
     }
 
     fn begin(&self, state: &mut State, token: Token, states: Vec<(Position, Change)>, now: Duration) -> Next {
+        let (Position::At(last) | Position::Behind(last)) = states[states.len() - 1].0;
+        if state.place_flushed(last, now) {
+            state.pending.schedule(token, now);
+            return Next::Again;
+        }
         state.pending.unschedule(token);
         let mut stages = Vec::new();
         for (position, change) in states {

@@ -8,8 +8,10 @@ use super::sending::Awaited;
 use super::{State, Volume};
 use crate::journal::{Event, Token, skipped_changes};
 use crate::order::Progress;
-use crate::pending::Pending;
+use crate::pending::{Flushed, Pending};
+use crate::process::may_have_open;
 use crate::remote::Request;
+use crate::tree::name_of;
 use crate::{Error, Result};
 
 /// What a commit must name, and how many requests it then rests on.
@@ -52,7 +54,11 @@ impl Volume {
 
     /// Sends the closes up to this one at once, and waits until Keel has them, under whichever names.
     pub(super) async fn flush_closes(&self, last: u64) -> Result<()> {
-        let tokens = self.state.lock().pending.closed_up_to(last);
+        let tokens = {
+            let mut state = self.state.lock();
+            state.place_flushed(last, self.remote.now());
+            state.pending.closed_up_to(last)
+        };
         self.wait_for(tokens, Awaited::ClosesUpTo(last), self.patience())
             .await
             .or_else(Error::unless_conflict)
@@ -90,6 +96,23 @@ impl Volume {
         }
         tokens.into_iter().for_each(|token| self.schedule(pending, token, now));
         true
+    }
+}
+
+impl State {
+    /// ⚠ Call this before anything that follows the number `last` is sent. A file is closed once its opener has no
+    /// descriptor of it, though a child may keep a copy for long. Returns whether any such file has got its place.
+    pub(super) fn place_flushed(&mut self, last: u64, now: Duration) -> bool {
+        let mut has_placed = false;
+        while let Some((number, Flushed { token, opener, .. })) = self.pending.take_flushed(last) {
+            let path = self.pending.entry(token).change.path.clone();
+            // A rename that is under way must not come to wait for a file that it has frozen.
+            if !self.is_frozen(&path) && !may_have_open(opener, name_of(&path)) {
+                self.pending.note_close_at(token, number, now);
+                has_placed = true;
+            }
+        }
+        has_placed
     }
 }
 
