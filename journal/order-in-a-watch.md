@@ -23,7 +23,7 @@ The order of the requests was the small part. A round must also *have* every ear
 - **Files with one** go by the notice of their last edit. It was that of their close at first, which dragged markers ahead ([ND2](bugs/ND2.md)). A later `chmod` still misplaces a file without one ([ND5](bugs/ND5.md)).
 - **Links** are never closed, and used to wait 5 s. One that has no writer now counts as closed when it was made.
 
-An error holds later changes back if time or room cures it. A conflict or an unusable name does not, or one odd name would stop an instrument's folder for good.
+An error holds later changes back if time or room cures it. A conflict or an unusable name did not at first, and [now does](order-in-every-copy.md).
 
 ## Going down
 
@@ -60,5 +60,5 @@ With both, 6 of 6 stress runs still showed an empty file, so neither was kept. I
 
 ## A plain `sync` and `cp -r`
 
-They have the same fault, as rsync does, and keep it. They are how a whole tree is first saved. In a split project whose files were written by parallel jobs, the order would cut thousands of files a second to a few.
+They [now keep the order too](order-in-every-copy.md). At first they kept the fault, as rsync does, for these reasons. They are how a whole tree is first saved. In a split project whose files were written by parallel jobs, the order would cut thousands of files a second to a few.
 They also promise to go on after a file that fails. Their caller knows when they have ended, and `publish` is one step. A watch's first scan does pay that price, since a restart must not break the order.

@@ -10,6 +10,8 @@ A listing of versions shows a gap where their numbers skip. It shows nothing of 
 
 Each file's listing would need an unreadable version at the start of each such period, and its own version again at the end. A file that was made and lost in that period could not be listed at all.
 
+[A patch](CL63a.patch) does that for files that are older than the period. It was never compiled or run. It gives every such file an unreadable version for good, so a tool that copies all versions fails on each.
+
 ## Test
 
 `audit/bugs/CL63a.sh` shows it.

@@ -11,18 +11,9 @@ use crate::{Copied, Done, Expect, LinkRule, LocalEntry, LocalPath, Stored, on_di
 ///
 /// `expect` may ask Keel about the file that is replaced. It is awaited beside the fetch of a small file, and after
 /// that of a large one, so its answer is recent.
-pub async fn download(
-    user: &User,
-    file: &Stored,
-    path: LocalPath,
-    expect: impl Future<Output = Result<Expect>>,
-    links: &LinkRule,
-) -> Result<Copied> {
-    download_in_turn(user, file, path, expect, links, &Turn::at_once()).await
-}
-
-/// As [`download`]. The file is fetched at once, and gets its name in its turn.
-pub(crate) async fn download_in_turn(
+///
+/// The file is fetched at once, and gets its name in its turn.
+pub async fn download_in_turn(
     user: &User,
     file: &Stored,
     path: LocalPath,
@@ -30,11 +21,25 @@ pub(crate) async fn download_in_turn(
     links: &LinkRule,
     turn: &Turn,
 ) -> Result<Copied> {
-    let (from, number, size) = (file.address.clone(), file.number, file.content.size);
-    let done = Done::Wrote { from, number, size, path: path.to_path() };
     let written = write(user, file, path.clone(), expect, links, turn).await;
-    let written = written.with_context(|| format!("{} to {path}", file.address))?;
-    Ok(Copied { done, source: file.state(), destination: written.state(file.content) })
+    Ok(copied(file, &written.with_context(|| format!("{} to {path}", file.address))?))
+}
+
+pub fn copied(file: &Stored, written: &LocalEntry) -> Copied {
+    let path = written.path.to_path();
+    let done = Done::Wrote { from: file.address.clone(), number: file.number, size: file.content.size, path };
+    Copied { done, source: file.state(), destination: written.state(file.content) }
+}
+
+pub fn attributes_on_disk(file: &Stored) -> Attributes {
+    let stored = file.attributes();
+    Attributes { modified: stored.modified.or(Some(file.time.into())), ..stored }
+}
+
+pub async fn fetch_draft(user: &User, file: &Stored, path: &LocalPath) -> Result<Draft> {
+    let draft = path.open_draft(attributes_on_disk(file))?;
+    user.download_draft(&file.key, file.content, &draft).await?;
+    Ok(draft)
 }
 
 async fn write(
@@ -45,8 +50,7 @@ async fn write(
     links: &LinkRule,
     turn: &Turn,
 ) -> Result<LocalEntry> {
-    let stored = file.attributes();
-    let attributes = Attributes { modified: stored.modified.or(Some(file.time.into())), ..stored };
+    let attributes = attributes_on_disk(file);
     if attributes.kind == Kind::Link {
         let (target, expect) = tokio::try_join!(file.link_target(user), expect)?;
         let rule = file.is_anothers_link(user).then(|| links.clone());
@@ -76,8 +80,7 @@ async fn write(
         // Every later file waits for this step, and a hop to another thread would take longer than the step does.
         return path.publish(draft, attributes, expect);
     }
-    let draft = path.open_draft(attributes)?;
-    user.download_draft(&file.key, file.content, &draft).await?;
+    let draft = fetch_draft(user, file, &path).await?;
     let expect = expect.await?;
     turn.come().await?;
     on_disk(move || path.publish(draft, attributes, expect)).await

@@ -15,13 +15,15 @@
 //! # Ok(()) }
 //! ```
 //!
-//! [`Listing`], [`upload()`] and [`download()`] are the parts that a plain copy needs too. What a link, a folder and a
+//! A [`Copier`] makes a plain copy of what a [`Listing`] has. What a link, a folder and a
 //! file's permissions are in Keel is in [`keel::Attributes`].
 //!
 //! An error can be downcast to a [`Conflict`] or a [`std::io::Error`], or has a [`keel_cause`].
 
 mod address;
 mod conflict;
+mod copy;
+mod database;
 mod done;
 mod download;
 mod entry;
@@ -31,6 +33,7 @@ mod jobs;
 mod likeness;
 mod listing;
 mod local;
+mod order;
 mod pair;
 mod scope;
 mod stored;
@@ -39,8 +42,8 @@ mod upload;
 
 pub use address::Remote;
 pub use conflict::{Conflict, Doubt};
+pub use copy::{Copier, Transfer};
 pub use done::{Copied, Done, LocalChange};
-pub use download::download;
 pub use entry::{Entry, LocalEntry, State};
 pub use exclude::{Excludes, Exclusions};
 pub use jobs::{keel_cause, run_jobs};
@@ -50,6 +53,7 @@ pub use listing::{Listing, Unstorable};
 pub use local::{Expect, Kept, LinkRule, LocalPath, OutwardLink, UntrustedLink, inherit_acl, sync_folder};
 pub use pair::{Change, Options, Pair, Plan, Report, Round, Side, Step, Watch};
 pub use stored::{Session, Stored};
+pub use turns::Waits;
 pub use upload::{Source, upload};
 
 /// What the fuzzers call. It is no part of this crate's interface.

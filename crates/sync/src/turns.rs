@@ -1,5 +1,6 @@
-//! A watch's jobs move their bytes side by side, and take effect one after another.
+//! A folder's jobs move their bytes side by side, and take effect one after another.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
 
@@ -10,13 +11,18 @@ use keel_proof::{Condition, Key, Metadata, Outcome, Refusal, RequestId, RequestK
 use tokio::sync::watch::{Receiver, Sender};
 use tokio::task::coop::unconstrained;
 
+use crate::growing::Changed;
 use crate::keel_cause;
+use crate::order::Place;
+use crate::run_jobs;
 
 /// How many jobs may hold a small file's draft open while they wait.
 const NEAR: usize = 128;
 
 #[derive(Debug, thiserror::Error)]
-#[error("it waits for an earlier file, which has failed")]
+#[error(
+    "later changes are held back, so that none arrives before a file that was not copied; mend that, or --exclude it"
+)]
 pub struct Waits;
 
 /// Hands out turns, in their order.
@@ -38,6 +44,8 @@ pub struct Turn {
     is_stopped: Sender<bool>,
     /// Whether the job is done once its request applies, so that the next may name that request.
     pub is_one_request: bool,
+    /// Whether later jobs wait even if only a person can mend this one's failure.
+    pub is_needed: bool,
 }
 
 #[derive(Clone, Default)]
@@ -63,8 +71,23 @@ impl Line {
         turn
     }
 
+    pub fn is_stopped(&self) -> bool {
+        *self.is_stopped.borrow()
+    }
+
+    pub fn turn_at(&mut self, place: Place) -> Turn {
+        match place {
+            Place::Free => Turn::at_once(),
+            Place::Bulk | Place::Signs => {
+                Turn { is_stopped: Sender::new(self.is_stopped()), ..Turn::at_once() }
+            }
+            Place::InLine(_) => self.join(),
+            Place::Last => self.aside(),
+        }
+    }
+
     /// A turn that none waits for.
-    pub fn aside(&mut self) -> Turn {
+    fn aside(&mut self) -> Turn {
         self.given += 1;
         Turn {
             place: Some(self.given),
@@ -85,6 +108,7 @@ impl Turn {
             far_before: None,
             is_stopped: Sender::default(),
             is_one_request: true,
+            is_needed: false,
         }
     }
 
@@ -96,7 +120,8 @@ impl Turn {
             Some(Error::Refused(Refusal::Early)) => Waits.into(),
             _ => error,
         });
-        let stops = result.as_ref().is_err_and(holds_back);
+        let stops =
+            result.as_ref().is_err_and(|error| holds_back(error) || self.is_needed && !has_moved_on(error));
         if stops || self.come().await.is_err() {
             self.stop();
         } else if !matches!(*self.own.borrow(), Progress::Stopped) {
@@ -109,6 +134,11 @@ impl Turn {
     pub fn stop(&self) {
         self.is_stopped.send_replace(true);
         self.own.send_replace(Progress::Stopped);
+    }
+
+    /// A version does not say where in its block it was.
+    pub fn label(&self, labels: &mut Metadata) {
+        labels.extend(self.place.map(|place| (PLACE_LABEL.into(), place.to_string().into_bytes().into())));
     }
 
     pub fn is_in_line(&self) -> bool {
@@ -136,8 +166,8 @@ impl Turn {
         mut labels: Metadata,
         note: impl Fn(RequestId) -> Noted,
     ) -> Result<Certified<Outcome>, Error> {
-        if let Some(place) = self.place {
-            labels.insert(PLACE_LABEL.into(), place.to_string().into_bytes().into());
+        self.label(&mut labels);
+        if self.is_in_line() {
             staged = user.store(key, staged).await?;
         }
         let mut refused = None;
@@ -191,6 +221,32 @@ impl Turn {
     }
 }
 
+/// As [`run_jobs`], wave by wave. `jobs` are in the order of their places, and `start` gives each one's size too. No later
+/// wave follows a failure that [holds back](holds_back).
+pub async fn run_in_waves<Job, T, Running: Future<Output = Result<T>>>(
+    line: &RefCell<Line>,
+    jobs: Vec<(Place, Job)>,
+    start: impl Fn(Turn, Job) -> (u64, Running),
+    mut take: impl FnMut(Result<T>),
+) -> usize {
+    let mut waves: [Vec<_>; 3] = Default::default();
+    jobs.into_iter().for_each(|(place, job)| waves[usize::from(place.wave())].push((place, job)));
+    let mut given_up = 0;
+    for wave in waves {
+        let mut holds_later = false;
+        let jobs = wave.into_iter().map(|(place, job)| start(line.borrow_mut().turn_at(place), job));
+        given_up += run_jobs(jobs, |result| {
+            holds_later |= result.as_ref().is_err_and(holds_back);
+            take(result);
+        })
+        .await;
+        if holds_later {
+            line.borrow().is_stopped.send_replace(true);
+        }
+    }
+    given_up
+}
+
 async fn passed(turn: &Option<Receiver<Progress>>) -> Result<(), Waits> {
     match progress_of(turn, |progress| matches!(progress, Progress::Passed | Progress::Stopped)).await {
         Progress::Passed => Ok(()),
@@ -204,8 +260,14 @@ async fn progress_of(turn: &Option<Receiver<Progress>>, is_ready: impl Fn(&Progr
     unconstrained(turn.wait_for(is_ready)).await.map_or(Progress::Stopped, |progress| progress.clone())
 }
 
-/// Whether later changes wait for one that has met this error. They do if it passes with time or with more room. Any
-/// other is about that one name, which must not stop the folder for good.
+/// Whether the file has been changed or removed since it was listed.
+fn has_moved_on(error: &anyhow::Error) -> bool {
+    let cause = error.chain().find_map(|cause| cause.downcast_ref::<std::io::Error>());
+    error.is::<Changed>() || cause.is_some_and(|cause| cause.kind() == ErrorKind::NotFound)
+}
+
+/// Whether this error passes with time or with more room, so that later changes always wait for it. Any other is about
+/// that one name.
 pub fn holds_back(error: &anyhow::Error) -> bool {
     if let Some(cause) = error.chain().find_map(|cause| cause.downcast_ref::<std::io::Error>()) {
         return !matches!(

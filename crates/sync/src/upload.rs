@@ -5,11 +5,13 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use keel::Saved;
 use keel::raw::{Links, save_staged};
 use keel_client::{Attributes, Error, Kind, Md5, Recency, Staged, Timestamp, User};
 use keel_proof::{Condition, Key, Metadata, RequestId, VersionNumber};
 use tokio::io::AsyncRead;
 
+use crate::database::has_log;
 use crate::entry::{is_at_rest, write_back};
 use crate::growing::{Changed, look_again, stage_start};
 use crate::turns::Turn;
@@ -100,49 +102,94 @@ pub async fn upload(
     condition: Condition,
     labels: &Metadata,
 ) -> Result<Copied> {
-    let spared = Attributes::bare(Kind::File);
-    upload_noting(user, source, to, condition, (labels, spared), &Turn::at_once(), |_| async { Ok(()) }).await
+    let ready = Ready::of(user, source, to, labels, Attributes::bare(Kind::File)).await?;
+    let saved = ready.save(user, condition, &Turn::at_once(), |_| async { Ok(()) }).await?;
+    Ok(ready.copied(saved))
 }
 
-/// As [`upload`], in its turn. It calls `note` before each request is sent. What `spared` has takes the place of the source's own.
-pub(crate) async fn upload_noting<Noted: Future<Output = Result<(), Error>>>(
-    user: &User,
-    source: &Source,
-    to: &Remote,
-    condition: Condition,
-    (labels, spared): (&Metadata, Attributes),
-    turn: &Turn,
-    note: impl Fn(RequestId) -> Noted,
-) -> Result<Copied> {
-    let (key, mut md5) = (to.key(), Md5::default());
-    let (staged, state) = source.stage(user, &key, &mut md5).await?;
-    let attributes = Attributes {
-        kind: state.attributes.kind,
-        mode: spared.mode.or(state.attributes.mode),
-        modified: spared.modified.or(state.attributes.modified),
-    };
-    let destination = State { attributes, content: staged.content, stamp: None, ..state };
-    let copied = |done, version: Option<VersionNumber>| {
-        let stored_in = version.unwrap_or_default().era();
-        Copied { done, source: state, destination: State { version, stored_in, ..destination } }
-    };
-    // The top of a project has no marker.
-    if state.attributes.kind == Kind::Folder && key.path.is_empty() {
-        return Ok(copied(Done::Exists(to.address.clone()), None));
-    }
-    let mut metadata = source.metadata(user, state.attributes, md5).await;
-    metadata.extend(spared.to_labels());
-    if state.attributes.kind == Kind::File {
-        metadata.extend(labels.clone());
-    }
-    let send = |condition, labels| turn.save(user, &key, staged.clone(), condition, labels, &note);
-    Ok(match save_staged(user, &key, staged.content.size, metadata, condition, send).await? {
-        Some(saved) => {
-            let number = saved.version;
-            copied(Done::Saved(to.address.clone(), saved), Some(number))
+/// A source that has been read and staged.
+pub(crate) struct Ready {
+    to: Remote,
+    staged: Staged,
+    metadata: Metadata,
+    source: State,
+    attributes: Attributes,
+}
+
+impl Ready {
+    /// What `spared` has takes the place of the source's own attributes.
+    pub async fn of(
+        user: &User,
+        source: &Source,
+        to: &Remote,
+        labels: &Metadata,
+        spared: Attributes,
+    ) -> Result<Self> {
+        let mut md5 = Md5::default();
+        let (staged, state) = source.stage(user, &to.key(), &mut md5).await?;
+        // The listing has told which logs go with a database, and that holds only for the state that it found.
+        if let Source::Local(listed) | Source::Growing(listed) = source
+            && state.attributes != listed.attributes
+        {
+            ensure!(!Box::pin(has_log(listed, user)).await?, Changed);
         }
-        None => copied(Done::Exists(to.address.clone()), None),
-    })
+        let attributes = Attributes {
+            kind: state.attributes.kind,
+            mode: spared.mode.or(state.attributes.mode),
+            modified: spared.modified.or(state.attributes.modified),
+        };
+        let mut metadata = source.metadata(user, state.attributes, md5).await;
+        metadata.extend(spared.to_labels());
+        if state.attributes.kind == Kind::File {
+            metadata.extend(labels.clone());
+        }
+        Ok(Self { to: to.clone(), staged, metadata, source: state, attributes })
+    }
+
+    /// Saves it in its turn, and calls `note` before each request is sent. `None` is a folder that needs no marker.
+    pub async fn save<Noted: Future<Output = Result<(), Error>>>(
+        &self,
+        user: &User,
+        condition: Condition,
+        turn: &Turn,
+        note: impl Fn(RequestId) -> Noted,
+    ) -> Result<Option<Saved>> {
+        let key = self.to.key();
+        if self.attributes.kind == Kind::Folder && key.path.is_empty() {
+            return Ok(None);
+        }
+        let send = |condition, labels| turn.save(user, &key, self.staged.clone(), condition, labels, &note);
+        Ok(save_staged(user, &key, self.staged.content.size, self.metadata.clone(), condition, send).await?)
+    }
+
+    /// Stages it in a publication, which ends unless this is still the `latest` version.
+    pub async fn stage(&self, user: &User, stager: &User, latest: VersionNumber, turn: &Turn) -> Result<()> {
+        let key = &self.to.key();
+        let send = |_, labels| async move {
+            let update = stager.prepare_staged(key, self.staged.clone(), Condition::Always, labels).await?;
+            stager.submit(&update).await
+        };
+        let mut labels = self.metadata.clone();
+        turn.label(&mut labels);
+        save_staged(user, key, self.staged.content.size, labels, Condition::Version(latest), send).await?;
+        Ok(())
+    }
+
+    pub fn copied(self, saved: Option<Saved>) -> Copied {
+        let version = saved.as_ref().map(|saved| saved.version);
+        let destination = State {
+            attributes: self.attributes,
+            content: self.staged.content,
+            stamp: None,
+            version,
+            stored_in: version.unwrap_or_default().era(),
+        };
+        let done = match saved {
+            Some(saved) => Done::Saved(self.to.address, saved),
+            None => Done::Exists(self.to.address),
+        };
+        Copied { done, source: self.source, destination }
+    }
 }
 
 /// Stages a local entry. The listing may be hours old, so the file is examined again before it is read. It is

@@ -240,8 +240,8 @@ fn a_file_makes_way_for_a_folder_only_if_every_copy_can_be_made() {
 fn a_sync_that_is_killed_has_recorded_no_save_that_the_floors_lack() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    // The file is sparse, and keeps the sync busy.
-    shell.script("mkdir d; echo 1 > d/notes; truncate -s 1T d/zeros");
+    // The later file is sparse, and keeps the sync busy.
+    shell.script("mkdir d; echo 1 > d/notes; sleep 0.1; truncate -s 1T d/zeros");
     let heights = || {
         let user = shell.profile.connect().unwrap();
         user.session().floors().iter().map(|floor| floor.mark.height.0).sum::<u64>()

@@ -6,7 +6,7 @@ use keel_proof::publication::{Publish, Stage};
 use keel_proof::{Condition, Era, Invalid, Key, Metadata, Op, Outcome, Refusal, RequestId};
 
 use super::{Mode, User};
-use crate::{Certified, Error};
+use crate::{Certified, Error, SignedUpdate};
 
 /// An open publication. ⚠ List its folder only once it has begun: it is published only if nothing there has changed since.
 pub struct Publication {
@@ -44,9 +44,14 @@ impl Publication {
     /// Makes all the staged changes, if there are this many. [`Refusal::Overtaken`] means that the publication has ended,
     /// as it does when anyone changes the folder.
     pub async fn publish(&self, changes: u32) -> Result<Certified<Outcome>, Error> {
-        let outcome =
-            self.submit(Op::Publish(Publish { publication: self.id, changes, era: self.era })).await?;
+        let outcome = self.author.submit(&self.prepare(changes)?).await?;
         outcome.saved().map(|_| outcome)
+    }
+
+    /// The request that [`Self::publish`] sends. Each new version has its id.
+    pub fn prepare(&self, changes: u32) -> Result<SignedUpdate, Error> {
+        let publish = Publish { publication: self.id, changes, era: self.era };
+        self.author.prepare(self.folder.clone(), Op::Publish(publish))
     }
 
     /// Drops what was staged. Otherwise that counts towards the quota for a day.

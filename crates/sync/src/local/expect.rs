@@ -71,7 +71,7 @@ impl Target<'_> {
 
     /// Runs `change` if the first check passes. A program that opens the file to write meanwhile waits until the file
     /// is back, so its next write cannot go to the new file, which is then dropped.
-    fn if_unused(&self, expect: Expect, change: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub fn if_unused(&self, expect: Expect, change: impl FnOnce() -> Result<()>) -> Result<()> {
         let is_guarded = matches!(expect, Expect::Unchanged(..));
         let lease = is_guarded.then(|| hold_writers(self.folder, self.name)).flatten();
         self.check(expect)?;

@@ -75,6 +75,18 @@ impl LocalPath {
         Self { below: self.below.join(name), ..self.clone() }
     }
 
+    /// The path beside this one whose name has this ending too.
+    pub(crate) fn with_ending(&self, ending: &str) -> Self {
+        let mut below = self.below.clone().into_os_string();
+        below.push(ending);
+        Self { below: below.into(), ..self.clone() }
+    }
+
+    /// Whether a file or a link has this name.
+    pub(crate) fn is_taken(&self) -> bool {
+        self.to_path().symlink_metadata().is_ok_and(|found| !found.is_dir())
+    }
+
     /// The way from the top to here.
     pub(super) fn name(&self) -> &Path {
         &self.below

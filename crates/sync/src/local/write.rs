@@ -137,6 +137,12 @@ impl LocalPath {
         Ok(new?.uid() != file.metadata()?.uid())
     }
 
+    /// Fails if a change on this condition would.
+    pub(crate) fn require(&self, expect: Expect) -> Result<()> {
+        let (folder, name) = self.open_parent()?;
+        self.target(&folder, &name).if_unused(expect, || Ok(()))
+    }
+
     /// Removes a file or a link, and never the link's target.
     pub(crate) fn remove(&self, expect: Expect) -> Result<()> {
         let (folder, name) = self.open_parent()?;

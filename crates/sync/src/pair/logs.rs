@@ -1,31 +1,16 @@
-//! A database's log is a part of the database. Its program replays whatever log it finds beside the file, so an old log
-//! undoes a newer database. A log that the source lacks therefore goes, even without `--delete`. And if a database or
-//! one of its logs is left alone, so are the others.
+//! What a sync plans for a [database](crate::database). A log that the source lacks goes, even without `--delete`. And if a
+//! database or one of its logs is left alone, so are the others.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Read;
+use std::sync::Arc;
 
 use anyhow::Result;
 use keel_client::{Kind, User, printable};
 
-use super::judge::{Action, Judge};
-use super::plan::{Plan, Removal, Update};
+use super::judge::Judge;
+use super::plan::{Plan, Removal, Update, Whole};
+use crate::database::{Format, INDEX_ENDING, named_as_log};
 use crate::{Conflict, Entry, Listing};
-
-/// A kind of database. Its file has `mark` at `offset`, and a log's name is the file's with one of the `endings`.
-struct Format {
-    offset: usize,
-    mark: &'static [u8],
-    endings: &'static [&'static str],
-}
-
-const SQLITE: Format =
-    Format { offset: 0, mark: b"SQLite format 3\0", endings: &["-wal", "-shm", "-journal"] };
-const DUCKDB: Format = Format { offset: 8, mark: b"DUCK", endings: &[".wal"] };
-const FORMATS: [Format; 2] = [SQLITE, DUCKDB];
-
-/// Each mark ends within this many bytes.
-const HEADER_BYTES: u64 = 16;
 
 /// The logs that only the destination has, by their database's name.
 #[derive(Default)]
@@ -39,15 +24,6 @@ struct Database {
     format: &'static Format,
     /// Its own name, and those of its logs.
     parts: Vec<String>,
-}
-
-/// The names that must be judged together with this one, if it is a database or a log.
-pub fn companions(name: &str) -> impl Iterator<Item = String> {
-    let endings = FORMATS.iter().flat_map(|format| format.endings);
-    endings.map(move |ending| match name.strip_suffix(ending) {
-        Some(database) => database.to_owned(),
-        None => format!("{name}{ending}"),
-    })
 }
 
 impl OldLogs {
@@ -86,6 +62,9 @@ impl OldLogs {
             let logs = self.0.remove(&update.name).unwrap_or_default();
             match judge_logs(&update, logs, judge).await {
                 Ok(logs) => {
+                    if !logs.is_empty() && update.is_copy() {
+                        update.database = Some(Whole::of(&update));
+                    }
                     update.logs = logs;
                     plan.updates.push(update);
                 }
@@ -108,7 +87,7 @@ impl Databases {
         Self(databases)
     }
 
-    /// ⚠ Takes all of a database out of the plan, if that lacks any part of it.
+    /// ⚠ Takes all of a database out of the plan, if that lacks any part of it. Otherwise its copies go together.
     pub async fn keep_whole(self, plan: &mut Plan, user: &User) {
         let mut held = BTreeSet::new();
         for (name, Database { file, format, parts }) in self.0 {
@@ -116,22 +95,47 @@ impl Databases {
                 let at = plan.updates.binary_search_by(|update| update.name.cmp(part)).ok()?;
                 Some(&plan.updates[at])
             };
-            let Some(lacking) = parts.iter().find(|part| planned(part).is_none()) else { continue };
+            let lacking = parts.iter().find(|part| planned(part).is_none());
             let changes = parts.iter().filter_map(planned).filter(|it| it.is_change() || !it.logs.is_empty());
             let changes = Vec::from_iter(changes.map(|update| update.name.clone()));
             if changes.is_empty() {
                 continue;
             }
-            match format.is_of(&file, user).await {
-                Ok(false) => continue,
-                Ok(true) => plan.errors.extend(changes.iter().map(|part| {
+            match (format.is_of(&file, user).await, lacking) {
+                (Ok(false), _) => continue,
+                (Ok(true), None) => {
+                    tie(&mut plan.updates, &parts);
+                    continue;
+                }
+                (Ok(true), Some(lacking)) => plan.errors.extend(changes.iter().map(|part| {
                     anyhow::Error::new(Conflict::PartOfDatabase(printable(lacking))).context(printable(part))
                 })),
-                Err(error) => plan.errors.push(error.context(printable(&name))),
+                (Err(error), _) => plan.errors.push(error.context(printable(&name))),
             }
             held.extend(changes);
         }
         plan.updates.retain(|update| !held.contains(&update.name));
+    }
+}
+
+/// Has the copies among these planned parts go together. The first is the database.
+fn tie(updates: &mut [Update], parts: &[String]) {
+    let found = parts.iter().filter_map(|part| updates.binary_search_by(|it| it.name.cmp(part)).ok());
+    let found = Vec::from_iter(found);
+    let whole = Whole::of(&updates[found[0]]);
+    for at in found {
+        let part = &mut updates[at];
+        let is_index = part.name.strip_prefix(&whole.name) == Some(INDEX_ENDING);
+        if part.is_copy() && part.source.attributes().kind == Kind::File && !is_index {
+            part.database = Some(whole.clone());
+        }
+    }
+}
+
+impl Whole {
+    fn of(database: &Update) -> Arc<Self> {
+        let Update { name, source, old, .. } = database;
+        Arc::new(Self { name: name.clone(), source: source.clone(), old: old.clone() })
     }
 }
 
@@ -140,7 +144,7 @@ async fn judge_logs(
     logs: Vec<(String, Entry)>,
     judge: &Judge<'_>,
 ) -> Result<Vec<Removal>> {
-    let is_replaced = matches!(database.action, Action::Copy(_));
+    let is_replaced = database.is_copy();
     let mut removals = Vec::new();
     for (name, entry) in logs {
         // A program at the destination may have the database open.
@@ -168,29 +172,4 @@ fn possible_database<'a>(stray: &'a str, source: &Listing) -> Option<(&'a str, &
     let is_file = source.entries.get(database)?.attributes().kind == Kind::File;
     let is_absent = !source.has_name(stray) && !source.unstorable.iter().any(|entry| entry.name == stray);
     (is_file && is_absent).then_some((database, format))
-}
-
-/// The name and format of the database whose log would have this name.
-fn named_as_log(name: &str) -> Option<(&str, &'static Format)> {
-    FORMATS.iter().find_map(|format| {
-        let database = format.endings.iter().find_map(|ending| name.strip_suffix(ending))?;
-        Some((database, format))
-    })
-}
-
-impl Format {
-    async fn is_of(&self, file: &Entry, user: &User) -> Result<bool> {
-        if file.size() < HEADER_BYTES {
-            return Ok(false);
-        }
-        let mut header = Vec::new();
-        match file {
-            Entry::Keel(file) => header.extend(user.fetch(&file.key, file.content, 0..HEADER_BYTES).await?),
-            Entry::Local(file) => {
-                _ = file.path.open_to_read()?.take(HEADER_BYTES).read_to_end(&mut header)?
-            }
-            Entry::Implied => {}
-        }
-        Ok(header.get(self.offset..).is_some_and(|rest| rest.starts_with(self.mark)))
-    }
 }

@@ -10,6 +10,7 @@ mod apply;
 mod doubt;
 mod judge;
 mod logs;
+mod places;
 mod plan;
 pub(crate) mod record;
 mod watch;
@@ -142,6 +143,9 @@ impl<'a> Pair<'a> {
         self.flush()?;
         if plan.is_idle {
             return Ok(());
+        }
+        if !self.is_watched {
+            self.give_places(&mut plan.updates).await?;
         }
         let links = LinkRule::new(self.options.trust_links);
         let applier = Applier {

@@ -1,10 +1,11 @@
 //! What a sync has to do: both sides are listed, and each name is judged.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
-use keel_client::{Attributes, Draft, Error, printable};
+use keel_client::{Attributes, Draft, Error, Kind, printable};
 use keel_proof::content::Content;
 
 use super::doubt::{doubt, is_dated_back};
@@ -14,8 +15,9 @@ use super::record::Record;
 use super::{Options, Pair, Side};
 use crate::listing::{folders_above, split};
 use crate::local::Disks;
+use crate::order::Place;
 use crate::scope::{Scope, Subtrees};
-use crate::{Conflict, Doubt, Entry, Exclusions, Listing, LocalPath, OutwardLink, Unstorable};
+use crate::{Conflict, Doubt, Entry, Exclusions, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
 pub const AT_ONCE: usize = 64;
 
@@ -34,6 +36,8 @@ pub struct Plan {
     pub(super) forgotten: Vec<String>,
     /// The files that a killed download had moved aside, which are now kept.
     pub(super) asides: Vec<LocalPath>,
+    /// A watch's files that are left alone, though the destination has never had their bytes.
+    pub(super) missing: Vec<Update>,
     /// The file systems of the local side.
     pub(super) disks: Disks,
     /// Whether a change in Keel applies even to a version that is saved after the listing.
@@ -68,20 +72,18 @@ pub struct Update {
     pub action: Action,
     /// What the destination is to have. See [`Judge::attributes_to_send`].
     pub attributes: Attributes,
-    /// This database's logs that only the destination has. They go as soon as it has arrived.
+    /// This database's logs that only the destination has. They go with it.
     pub logs: Vec<Removal>,
+    /// The copies that have the same one go together.
+    pub database: Option<Arc<Whole>>,
     pub place: Place,
 }
 
-/// When a change takes effect. Only a watch keeps an order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Place {
-    /// As soon as it can.
-    Free,
-    /// After those with a lower number.
-    InLine(usize),
-    /// After all that are in line.
-    Last,
+/// A database that has logs, as both sides were listed.
+pub struct Whole {
+    pub name: String,
+    pub source: Entry,
+    pub old: Option<Entry>,
 }
 
 pub struct Removal {
@@ -143,6 +145,7 @@ impl Pair<'_> {
         }
         plan.take_findings(&mut source, &mut destination, judge.source.is_none());
         leave_top_alone(&self.destination, &mut source, &mut destination);
+        let changed = if self.is_watched { changed_files(&source, record) } else { Vec::new() };
         if let Some(top) = self.top.as_ref().filter(|_| judge.destination.is_none()) {
             plan.errors.extend(source.fit_to_disk());
             plan.errors.extend(top.refuse_twins(&mut source.entries));
@@ -153,6 +156,7 @@ impl Pair<'_> {
         let is_file = |name: &&String| !name.is_empty() && !name.ends_with('/');
         let files = || if scope.is_whole() { listed } else { record.names().filter(is_file).count() };
         plan.compare(&judge, source, destination).await;
+        plan.note_missing(changed, &judge).await;
         plan.is_idle = plan.finds_nothing_to_do(record);
         plan.is_unconditional = options.force && !plan.is_idle && judge.may_replace_in_keel().await?;
         if !options.yes && !options.force {
@@ -269,6 +273,22 @@ impl Plan {
         }
         if judge.options.delete {
             self.add_abandoned_drafts(destination.drafts);
+        }
+    }
+
+    async fn note_missing(&mut self, changed: Vec<(String, Entry)>, judge: &Judge<'_>) {
+        let Some(top) = judge.source.or(judge.destination) else { return };
+        for (name, file) in changed {
+            if self.updates.binary_search_by(|update| update.name.cmp(&name)).is_ok() {
+                continue;
+            }
+            // Its stamp may have been too recent to record.
+            if let Some(last) = judge.record.get(&name)
+                && file.still_holds(&last.source, judge.user, &top.join(&name).key()).await.unwrap_or(false)
+            {
+                continue;
+            }
+            self.missing.push(Update::copy_of(name, file));
         }
     }
 
@@ -389,7 +409,9 @@ impl Plan {
         let errors = self.errors.len();
         self.hold_deletes();
         self.errors.truncate(errors);
-        self.updates.retain(|update| !is_dated_back(update));
+        let dated_back = self.updates.extract_if(.., |update| is_dated_back(update));
+        let databases = BTreeSet::from_iter(dated_back.filter_map(|it| Some(it.database?.name.clone())));
+        self.updates.retain(|it| it.database.as_ref().is_none_or(|whole| !databases.contains(&whole.name)));
         self.errors.push(Conflict::HeldInDoubt(doubt).into());
     }
 
@@ -410,7 +432,7 @@ impl Plan {
             let action =
                 judge.update(&name, &mut source, old.as_mut()).await.with_context(|| printable(&name))?;
             let attributes = judge.attributes_to_send(&name, &source, &action);
-            Ok(Update { name, source, old, action, attributes, logs: Vec::new(), place: Place::Free })
+            Ok(Update { old, action, attributes, ..Update::copy_of(name, source) })
         };
         let pairs = sources.into_iter().map(|(name, source)| (old.remove(&name), name, source));
         let mut updates = stream::iter(pairs).map(judged).buffered(AT_ONCE);
@@ -424,6 +446,28 @@ impl Plan {
 }
 
 impl Update {
+    fn copy_of(name: String, source: Entry) -> Self {
+        Self {
+            name,
+            attributes: source.attributes(),
+            source,
+            old: None,
+            action: Action::Copy(None),
+            logs: Vec::new(),
+            database: None,
+            place: Place::Free,
+        }
+    }
+
+    /// It is the same for the parts of a database.
+    pub fn rank(&self) -> (Place, Option<&str>) {
+        (self.place, self.database.as_ref().map(|database| &*database.name))
+    }
+
+    pub fn is_copy(&self) -> bool {
+        matches!(self.action, Action::Copy(_))
+    }
+
     pub fn is_change(&self) -> bool {
         !matches!(self.action, Action::Keep(_))
     }
@@ -432,6 +476,26 @@ impl Update {
         let has_same_mode = |old: &Entry| old.attributes().mode == self.attributes.mode;
         self.source.is_folder() && self.old.as_ref().is_some_and(has_same_mode)
     }
+}
+
+/// The files that may have changed since the last sync, with those that cannot be stored. A folder that cannot be stored
+/// counts as a file, if it is seen to hold any.
+fn changed_files(source: &Listing, record: &Record) -> Vec<(String, Entry)> {
+    let is_changed = |(name, entry): &(&String, &Entry)| {
+        entry.attributes().kind == Kind::File
+            && record.get(name).is_none_or(|it| !entry.looks_like(&it.source))
+    };
+    let changed = source.entries.iter().filter(is_changed).map(|(name, entry)| (name.clone(), entry.clone()));
+    let unstorable = source.unstorable.iter().filter_map(|Unstorable { name, path, .. }| {
+        let entry = LocalEntry::at(path).ok()??;
+        let has_bytes = match entry.attributes.kind {
+            Kind::File => true,
+            Kind::Link => false,
+            Kind::Folder => path.to_path().read_dir().is_ok_and(|mut items| items.next().is_some()),
+        };
+        if has_bytes { Some((name.clone(), Entry::Local(entry))) } else { None }
+    });
+    Vec::from_iter(changed.chain(unstorable))
 }
 
 /// `None` if the folder is missing.

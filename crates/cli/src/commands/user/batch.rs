@@ -1,4 +1,4 @@
-//! Runs one job for each of many files, many at a time. A job that fails does not stop the others.
+//! Collects the results of a command that works on many files.
 
 use anyhow::Result;
 use futures_util::future::join_all;
@@ -35,20 +35,6 @@ pub struct Batch<'a> {
 impl<'a> Batch<'a> {
     pub fn new(user_ctx: &'a UserCtx) -> Self {
         Self { user_ctx, lines: Vec::new(), undone: 0, errors: Vec::new() }
-    }
-
-    /// Runs the jobs. `sizes` has the size of each one's file.
-    pub async fn run(
-        &mut self,
-        sizes: Vec<u64>,
-        jobs: impl ExactSizeIterator<Item = impl Future<Output = Result<Line>>>,
-    ) {
-        let (progress, user_ctx) = (Progress::of(sizes.iter().copied()), self.user_ctx);
-        let jobs = keel_sync::run_jobs(sizes.into_iter().zip(jobs), |result| {
-            progress.count_one();
-            self.add(result);
-        });
-        self.undone += progress.shown_during(user_ctx, jobs).await;
     }
 
     /// Counts jobs whose errors are added apart, or that were never started.

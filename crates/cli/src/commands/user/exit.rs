@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use keel_client::{Class, Error, printable};
-use keel_sync::{Conflict, keel_cause};
+use keel_sync::{Conflict, Waits, keel_cause};
 
 pub const CODES: &str = "\
 Exit codes:
@@ -137,7 +137,7 @@ fn class(error: &anyhow::Error) -> Option<Class> {
         .or(error.downcast_ref::<Reworded>().map(|reworded| reworded.class))
         .or(error.is::<Usage>().then_some(Class::Usage))
         .or(error.is::<Mismatch>().then_some(Class::Unverified))
-        .or(error.is::<Conflict>().then_some(Class::Conflict))
+        .or((error.is::<Conflict>() || error.is::<Waits>()).then_some(Class::Conflict))
 }
 
 fn code(error: &anyhow::Error) -> u8 {

@@ -90,7 +90,7 @@ fn a_log_that_an_earlier_sync_left_goes_though_its_database_is_the_same() {
     shell.run("sync lab keel://demo/lab");
     database.add(200);
     database.close();
-    shell.run("cp -r lab keel://demo/lab");
+    shell.script("keel cp - keel://demo/lab/samples.db < lab/samples.db");
     shell.fails("verify -r keel://demo/lab --local lab", 7, "a download would differ");
     shell.script("keel sync lab keel://demo/lab; keel verify -r keel://demo/lab --local lab");
     assert_eq!(in_keel(&shell, "lab/samples.db-wal"), None);
@@ -165,4 +165,41 @@ fn no_database_is_replaced_beside_an_excluded_log() {
     shell.run("rm keel://demo/lab/samples.db-wal");
     shell.script("keel sync --exclude '*-wal' lab keel://demo/lab; keel sync keel://demo/lab back");
     assert_eq!(rows(&shell, "back"), "210\n");
+}
+
+#[test]
+fn a_copy_takes_an_old_log_away_in_each_direction() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut database = Database::open(&shell, "lab");
+    database.add(10);
+    let all = "keel cp -r lab keel://demo/lab; keel cp -r keel://demo/lab keel://demo/too; keel cp -r keel://demo/too back";
+    shell.script(&format!("{all}; keel cp -r lab keel://demo/one; keel cp -r keel://demo/one one"));
+    assert_eq!(rows(&shell, "back"), "10\n");
+    database.add(200);
+    database.close();
+    shell.script(&format!(
+        "{all}; keel cp lab/samples.db keel://demo/one/; keel cp keel://demo/one/samples.db one"
+    ));
+    assert_eq!([rows(&shell, "back"), rows(&shell, "one")], ["210\n"; 2]);
+    assert_eq!(shell.script("ls back; keel ls keel://demo/one"), "samples.db\none/samples.db\n");
+}
+
+#[test]
+fn a_database_is_not_replaced_if_its_log_is_refused() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut database = Database::open(&shell, "lab");
+    database.add(10);
+    shell.run("sync lab keel://demo/lab");
+    database.close();
+    let mut database = Database::open(&shell, "lab");
+    database.add(400);
+    shell.run("project set demo --quota 1MB");
+    let saved = in_keel(&shell, "lab/samples.db");
+    shell.fails("sync lab keel://demo/lab", 6, "quota");
+    shell.fails("cp -r lab keel://demo/lab", 6, "quota");
+    assert!(in_keel(&shell, "lab/samples.db") == saved);
+    shell.script("keel project set demo --quota unlimited; keel sync lab keel://demo/lab; keel sync keel://demo/lab back");
+    assert_eq!(rows(&shell, "back"), "410\n");
 }

@@ -1,4 +1,4 @@
-//! Through two watches, no change overtakes a file that was closed before it began.
+//! Through a watch, a sync or a copy, no change overtakes a file that was closed before it began.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -230,6 +230,43 @@ fn a_file_that_was_linked_in_while_open_comes_before_the_next() {
     shell.write("a/done", "");
     eventually("the sign is saved", || in_keel(&shell, "d/done").is_some());
     assert_eq!(shell.run("cat keel://demo/d/out"), "rows\n");
+}
+
+#[test]
+fn a_plain_sync_or_copy_keeps_the_order_in_each_direction() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/out", noise(1, 20));
+    shell.script("sleep 0.1; touch a/empty; cd a; seq 20 | split -l 1; sleep 0.1; echo out > done");
+    for (name, copy) in [("synced", "sync"), ("copied", "cp -r")] {
+        shell.run(&format!("{copy} a keel://demo/{name}"));
+        shell.run(&format!("{copy} keel://demo/{name} keel://demo/{name}-again"));
+        let (done, out) = (shell.path(&format!("{name}/done")), shell.path(&format!("{name}/out")));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let began = Instant::now();
+                while !done.exists() && !done.with_file_name("empty").exists() && began.elapsed() < PATIENCE {
+                    std::thread::yield_now();
+                }
+                assert!(out.exists(), "{copy} has let the sign pass");
+            });
+            shell.run(&format!("{copy} keel://demo/{name}-again {name}"));
+        });
+    }
+}
+
+#[test]
+fn a_watch_lets_nothing_pass_a_file_whose_name_cannot_be_stored() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir a; echo 1 > a/earlier; sleep 0.1; echo rows > a/$(printf 'out\\377'); sleep 0.1; touch a/done",
+    );
+    let _up = watch(&shell, "up", "a keel://demo/d");
+    says(&shell, "up", "later changes are held back");
+    assert_eq!(shell.run("ls keel://demo/d"), "d/earlier\n");
+    shell.script("mv a/out* a/out");
+    eventually("all has arrived", || shell.run("ls keel://demo/d") == "d/done\nd/earlier\nd/out\n");
 }
 
 /// Starts a watch that downloads, and looks for `out` as soon as `done` is there.

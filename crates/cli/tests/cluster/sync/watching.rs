@@ -128,13 +128,21 @@ fn a_file_waits_for_its_close_and_the_lag_is_told() {
 }
 
 #[test]
-fn a_conflict_or_a_doubt_holds_back_only_its_own_files() {
+fn a_conflict_holds_back_later_files_and_a_doubt_only_its_own() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script("mkdir -p a/most; for n in $(seq 9); do echo $n > a/most/$n; done; echo mine > a/paper");
-    let _up = watch(&shell, "up", "--every 0.2 --delete a keel://demo/d");
+    let _up = watch(&shell, "up", "--json --every 0.2 --delete a keel://demo/d");
     shell.script("echo colleague | keel cp - keel://demo/d/paper; echo mine, and longer > a/paper");
     says(&shell, "up", CHANGED);
+    shell.write("a/done", "");
+    says(&shell, "up", "later changes are held back");
+    let rounds = || text(&shell, "up.out").matches("lag_seconds").count();
+    let before = rounds();
+    eventually("it has tried again", || rounds() >= before + 2);
+    assert_eq!(in_keel(&shell, "d/done"), None);
+    shell.script("echo mine > a/paper");
+    eventually("the sign is saved", || in_keel(&shell, "d/done").is_some());
     shell.script("mv a/most away");
     says(&shell, "up", "some changes are held back");
     pass_a_round(&shell, "new");
@@ -153,8 +161,13 @@ fn a_download_keeps_local_work_and_stays_in_its_folder() {
     shell.script("echo evil | keel cp --yes - keel://demo/d/../outside");
     says(&shell, "forced", "not safe as a local path");
     shell.script("keel rm keel://demo/d/../outside; echo | keel cp - keel://demo/d/last");
-    eventually("the last file has come", || shell.read("b/last").and(shell.read("c/last")).is_some());
+    eventually("the last file has come", || shell.read("c/last").is_some());
+    says(&shell, "down", "later changes are held back");
     assert_eq!([text(&shell, "b/paper"), text(&shell, "outside")], ["work\n", "safe\n"]);
+    assert_eq!(shell.read("b/last"), None);
+    shell.script("mv b/paper work");
+    eventually("the last file has come", || shell.read("b/last").is_some());
+    assert_eq!(text(&shell, "b/paper"), "two\n");
 }
 
 #[test]
@@ -163,7 +176,7 @@ fn a_save_of_a_growing_file_that_the_record_missed_is_no_conflict_but_a_cut_is()
     let shell = Shell::new(&cluster);
     shell.script("mkdir a; printf 12 | tee a/log > a/cut; keel sync a keel://demo/d");
     shell.script("printf 123 | keel cp - keel://demo/d/log; printf 1 | keel cp - keel://demo/d/cut");
-    shell.script("printf 34 | tee -a a/log >> a/cut");
+    shell.script("printf 34 >> a/log; sleep 0.1; printf 34 >> a/cut");
     let _up = watch(&shell, "up", "a keel://demo/d");
     says(&shell, "up", &format!("cut: {CHANGED}"));
     assert_eq!(shell.run("cat keel://demo/d/log keel://demo/d/cut"), "12341");

@@ -18,9 +18,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 
-use super::logs::companions;
 use super::{FLUSH_EVERY, Pair, Plan, Report};
+use crate::database::companions;
 use crate::growing::Changed;
+use crate::order::Place;
 use crate::scope::Scope;
 use crate::turns::{Waits, holds_back};
 use crate::{Exclusions, OutwardLink};
@@ -112,7 +113,7 @@ impl<'a> Watch<'a> {
     }
 
     /// Syncs what is due. Call it once [`Self::wait`] has succeeded. What fails is tried again in a later round, but a
-    /// conflict only when the source changes again, or in a scan.
+    /// conflict that holds nothing back only when the source changes again, or in a scan.
     pub async fn round(&mut self) -> Round {
         let began = Instant::now();
         let caught_up = self.catch_up().await;
@@ -158,7 +159,10 @@ impl<'a> Watch<'a> {
         if is_held_up || !is_planned {
             self.changes.try_again(names, scope.is_whole().then_some(oldest));
         }
-        round.report.errors.retain(|error| !error.is::<Waits>());
+        // Only a file that needs the user is worth a second message.
+        if round.report.errors.iter().any(|error| holds_back(error) && !error.is::<Waits>()) {
+            round.report.errors.retain(|error| !error.is::<Waits>());
+        }
         self.changes.schedule.end_round();
         Round { is_scan: scope.is_whole() && is_planned, lag: oldest.elapsed(), ..round }
     }
@@ -182,7 +186,9 @@ impl<'a> Watch<'a> {
         // A name that the listing lacks may have been moved just before. A last scan has listed the new name too.
         if !self.changes.schedule.is_hurried {
             self.changes.read_notices()?;
-            unready = self.changes.unready(&source, due);
+            let all = BTreeSet::from_iter(self.changes.unready(&source, due));
+            let goes = |name: String| source.entries.contains_key(&name) && !all.contains(&name);
+            unready.extend(all.iter().filter(|name| !companions(name).any(goes)).cloned());
         }
         let mut plan = self.pair.plan_of(source, destination, scope, &unready).await?;
         // The name that could not be judged may come before any other.
@@ -190,9 +196,18 @@ impl<'a> Watch<'a> {
             plan.hold_deletes();
             plan.updates.retain(|update| !update.is_change());
         }
+        let missing = BTreeSet::from_iter(plan.missing.iter().map(|file| file.name.clone()));
+        plan.updates.append(&mut plan.missing);
+        plan.updates.sort_by(|one, other| one.name.cmp(&other.name));
         match self.changes.source {
             View::Local(_) => order::by_closes(&mut plan.updates, &self.changes.schedule),
-            View::Keel(_) => order::by_commits(&mut plan.updates, &self.pair).await?,
+            View::Keel(_) => self.pair.give_places(&mut plan.updates).await?,
+        }
+        let missing = plan.updates.extract_if(.., |update| missing.contains(&update.name));
+        if let Some(first @ Place::InLine(_)) = missing.map(|file| file.place).min() {
+            plan.hold_deletes();
+            plan.updates.retain(|update| !update.is_change() || update.place < first);
+            plan.errors.push(Waits.into());
         }
         Ok(plan)
     }

@@ -9,8 +9,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use keel::Kind;
 use keel::plan::Intent;
-use keel_proof::{Condition, Metadata, VersionNumber};
-use keel_sync::{Done, Entry, Expect, LinkRule, LocalChange, Source, Stored, download, upload};
+use keel_proof::{Condition, VersionNumber};
+use keel_sync::{Copier, Done, Entry, LinkRule, LocalChange, Source, Stored, Transfer};
 
 use super::address::{Address, Place, When};
 use super::batch::Batch;
@@ -18,7 +18,7 @@ use super::cat::{Bytes, require_a_file, write_out};
 use super::consent::Consent;
 use super::exit::usage;
 use super::folder::{Picking, line, tell_findings};
-use super::show::Line;
+use super::progress::Progress;
 use super::user_ctx::UserCtx;
 use labels::Labels;
 use plan::{Copy, Plan, is_stream};
@@ -96,14 +96,28 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         copies.iter().filter_map(|copy| if let Copy::Download(_, path) = copy { Some(path) } else { None });
     let written = files.chain(local_folders.iter().map(|(path, _)| path));
     let parents = BTreeSet::from_iter(written.filter_map(|path| Some(path.to_path().parent()?.to_owned())));
-    // Other authors' links come last, as their rule needs.
-    let (last, first): (Vec<_>, Vec<_>) = copies
-        .into_iter()
-        .partition(|copy| matches!(copy, Copy::Download(file, _) if file.is_anothers_link(&user_ctx.user)));
-    for copies in [first, last] {
-        let sizes = copies.iter().map(Copy::size).collect();
-        batch.run(sizes, copies.into_iter().map(|copy| run_one(user_ctx, copy, &labels, &links))).await;
+    let mut transfers = Vec::new();
+    for copy in copies {
+        match copy {
+            Copy::Upload(source, to, condition) => transfers.push(Transfer::Upload(source, to, condition)),
+            Copy::Download(file, path) => transfers.push(Transfer::Download(file, path)),
+            Copy::Stream(file, path) => {
+                batch.add(to_stream(user_ctx, file, &path).await.map(|it| line(user_ctx, it)))
+            }
+        }
     }
+    let progress = Progress::of(transfers.iter().map(Transfer::size));
+    let copier = Copier { user: &user_ctx.user, labels: &labels, links: &links };
+    let take = |done: Result<Done>| {
+        progress.count_one();
+        batch.add(done.map(|done| line(user_ctx, done)));
+    };
+    let undone = if args.recursive {
+        progress.shown_during(user_ctx, copier.copy_in_order(transfers, take)).await
+    } else {
+        progress.shown_during(user_ctx, copier.copy_each(transfers, take)).await
+    };
+    batch.add_undone(undone);
     for (path, attributes) in local_folders.iter().rev().filter(|(_, attributes)| attributes.mode.is_some()) {
         let finished = path.finish_folder(*attributes).with_context(|| format!("cannot change {path}"));
         batch.add(
@@ -147,20 +161,6 @@ async fn ask_before_replacing(
         }
     }
     consent.to_destroy(user_ctx, &replaced, format!("this replaces files in {to}"), Intent::Usual).await
-}
-
-async fn run_one(user_ctx: &UserCtx, copy: Copy, labels: &Metadata, links: &LinkRule) -> Result<Line> {
-    let done = match copy {
-        Copy::Upload(source, to, condition) => {
-            let saved = upload(&user_ctx.user, &source, &to, condition, labels).await;
-            saved.with_context(|| to.address.to_string())?.done
-        }
-        Copy::Download(file, path) => {
-            download(&user_ctx.user, &file, path, async { Ok(Expect::Anything) }, links).await?.done
-        }
-        Copy::Stream(file, path) => to_stream(user_ctx, file, &path).await?,
-    };
-    Ok(line(user_ctx, done))
 }
 
 /// Writes to a device or a pipe that the user named.

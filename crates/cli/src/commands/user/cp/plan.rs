@@ -64,13 +64,6 @@ impl Copy {
         Self::Upload(source, to, condition)
     }
 
-    pub fn size(&self) -> u64 {
-        match self {
-            Self::Upload(source, ..) => source.size(),
-            Self::Download(file, _) | Self::Stream(file, _) => file.content.size,
-        }
-    }
-
     fn in_keel(&self) -> Option<&Address> {
         if let Self::Upload(_, to, _) = self { Some(&to.address) } else { None }
     }

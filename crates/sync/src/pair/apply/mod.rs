@@ -1,28 +1,30 @@
 //! Carries out a sync's plan. Unless the sync is forced, each change is on condition that the destination
 //! is still as it was listed, and each is noted in the record once it is done.
 
+mod databases;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::io;
 
 use anyhow::{Context, Result};
-use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Attributes, Class, Error, Kind, User, WHOLE, printable};
 use keel_proof::content::Content;
 use keel_proof::{Condition, Metadata, Op, RequestId};
 
 use super::judge::Action;
-use super::plan::{AT_ONCE, Place, Plan, Removal, Update};
+use super::plan::{AT_ONCE, Plan, Removal, Update};
 use super::record::{Agreed, fetch_of};
 use super::{Pair, Report, Step};
 use crate::download::download_in_turn;
 use crate::listing::folders_above;
 use crate::local::Fate;
+use crate::order::Place;
 use crate::scope::Subtrees;
 use crate::stored::is_in_history;
-use crate::turns::{Line, Turn, holds_back};
-use crate::upload::upload_noting;
+use crate::turns::{Line, Turn, Waits, holds_back, run_in_waves};
+use crate::upload::Ready;
 use crate::{
     Conflict, Copied, Done, Entry, Expect, LinkRule, LocalChange, LocalPath, Remote, Source, Stored,
 };
@@ -42,7 +44,7 @@ pub struct Applier<'a> {
 impl Applier<'_> {
     pub async fn run(&self, plan: Plan, report: &mut Report) {
         let Plan { mut obstacles, mut updates, mut strays, .. } = plan;
-        let in_place = updates.iter_mut().filter(|update| !update.is_change());
+        let in_place = updates.iter_mut().filter(|update| !update.is_copy());
         self.remove(in_place.flat_map(|database| std::mem::take(&mut database.logs)).collect(), report).await;
         // Keel can hold a file and a folder of one name, so there nothing has to go first.
         if !self.is_download() {
@@ -55,7 +57,7 @@ impl Applier<'_> {
         let (mut folders, mut late_folders): (Vec<_>, Vec<_>) = folders.into_iter().partition(is_free);
         let (updates, mut links) = self.split_off_others_links(updates);
         let (updates, mut late_updates): (Vec<_>, Vec<_>) = updates.into_iter().partition(is_free);
-        let (updates, following) = split_off_following(updates, late_updates.iter().chain(&links));
+        let (updates, following) = split_off_following(updates, late_updates.iter());
         let mut may_delete = self.copy(&mut folders, updates, report).await;
 
         // Delete only if every copy worked. A file that failed to arrive may be one of these files under a new
@@ -76,18 +78,22 @@ impl Applier<'_> {
             may_delete &= self.copy(&mut late_folders, late_updates, report).await;
             folders.append(&mut late_folders);
         }
+        may_delete &= self.copy(&mut Vec::new(), following, report).await;
         links.retain(|link| !obstructed.hold(&link.name));
         may_delete &= self.copy(&mut Vec::new(), links, report).await;
-        may_delete &= self.copy(&mut Vec::new(), following, report).await;
         if may_delete {
             self.remove(strays, report).await;
         } else if !strays.is_empty() {
             report.errors.push(Conflict::DeletesHeld.into());
         }
+        let waited = report.errors.extract_if(.., |error| error.is::<Waits>()).count();
+        if waited > 0 || self.pair.is_watched && self.line.borrow().is_stopped() {
+            report.errors.push(Waits.into());
+        }
         report.errors.extend(folders.iter().rev().filter_map(|folder| self.finish_folder(folder).err()));
     }
 
-    /// Other authors' links come after the user's own, as their rule needs.
+    /// ⚠ Other authors' links come after the user's own, whatever their places, as their rule needs.
     fn split_off_others_links(&self, updates: Vec<Update>) -> (Vec<Update>, Vec<Update>) {
         let is_link = |update: &Update| self.is_download() && update.source.attributes().kind == Kind::Link;
         let is_anothers =
@@ -101,44 +107,50 @@ impl Applier<'_> {
         let errors = report.errors.len();
         self.prepare_folders(folders, report);
         let is_complete = Cell::new(report.errors.len() == errors);
-        let logs_removed = RefCell::new(Vec::new());
-        let job = async |turn: Turn, mut update: Update| {
+        let job = async |turn: Turn, mut parts: Vec<Update>| {
             // ⚠ What has taken a new local name may be a file that is about to be deleted, under another spelling.
-            let is_new_here = self.is_download() && update.old.is_none();
+            let is_new_here = self.is_download() && parts.iter().any(|part| part.old.is_none());
             let is_harmless =
                 |error: &anyhow::Error| error.is::<UntrustedLink>() || is_conflict(error) && !is_new_here;
-            let logs = std::mem::take(&mut update.logs);
             let done = turn.run(async {
-                let done = self.update(update, &turn).await?;
-                let removed = join_all(logs.into_iter().map(|log| self.remove_file(log))).await;
-                if removed.iter().any(|log| log.as_ref().is_err_and(holds_back)) {
-                    turn.stop();
+                match parts[0].database.clone() {
+                    Some(database) => Box::pin(self.copy_database(&database, parts, &turn)).await,
+                    None => Ok(vec![self.update(parts.remove(0), &turn).await?]),
                 }
-                logs_removed.borrow_mut().extend(removed);
-                Ok(done)
             });
             done.await.inspect_err(|error| is_complete.update(|is| is && is_harmless(error)))
         };
-        updates.sort_by_key(|update| update.place);
-        let jobs =
-            updates.into_iter().map(|update| (update.source.size(), job(self.turn_of(&update), update)));
-        let given_up =
-            run_jobs(jobs, |result| self.count(result, &mut report.copied, &mut report.errors)).await;
-        report.copied.undone += given_up;
-        for removed in logs_removed.take() {
-            self.count(removed, &mut report.deleted, &mut report.errors);
+        updates.sort_by(|one, other| one.rank().cmp(&other.rank()));
+        let mut sets: Vec<Vec<Update>> = Vec::new();
+        for update in updates {
+            match sets.last_mut().filter(|last| update.database.is_some() && last[0].rank() == update.rank())
+            {
+                Some(parts) => parts.push(update),
+                None => sets.push(vec![update]),
+            }
         }
+        let sets = Vec::from_iter(sets.into_iter().map(|parts| (parts[0].place, parts)));
+        let start =
+            |turn, parts: Vec<Update>| (parts[0].source.size(), job(self.fit(turn, &parts[0]), parts));
+        let given_up = run_in_waves(&self.line, sets, start, |result| {
+            let results =
+                result.map_or_else(|error| vec![Err(error)], |all| all.into_iter().map(Ok).collect());
+            for result in results {
+                let is_delete =
+                    matches!(result, Ok(Done::Deleted(..) | Done::Local(LocalChange::Deleted, ..)));
+                let step = if is_delete { &mut report.deleted } else { &mut report.copied };
+                self.count(result, step, &mut report.errors);
+            }
+        })
+        .await;
+        report.copied.undone += given_up;
         self.report_folders(folders, report);
-        is_complete.get() && given_up == 0
+        is_complete.get() && given_up == 0 && !self.line.borrow().is_stopped()
     }
 
-    fn turn_of(&self, update: &Update) -> Turn {
-        let mut turn = match update.place {
-            Place::Free => Turn::at_once(),
-            Place::InLine(_) => self.line.borrow_mut().join(),
-            Place::Last => self.line.borrow_mut().aside(),
-        };
-        turn.is_one_request = update.logs.is_empty();
+    fn fit(&self, mut turn: Turn, update: &Update) -> Turn {
+        turn.is_one_request = update.database.is_none();
+        turn.is_needed = self.pair.is_watched && update.is_copy() && update.attributes.kind == Kind::File;
         turn
     }
 
@@ -227,28 +239,28 @@ impl Applier<'_> {
         Ok(Done::Local(LocalChange::Made, path, Kind::Folder))
     }
 
-    async fn update_in_keel(
-        &self,
-        Update { name, source, old, action, attributes, .. }: Update,
-        to: &Remote,
-        turn: &Turn,
-    ) -> Result<Copied> {
-        let condition = self.condition(old.as_ref());
-        let note = |request| self.note_sent(&name, request);
-        let spared = attributes_besides(attributes, source.attributes());
-        let save = async |source| {
-            upload_noting(self.user(), &source, to, condition, (&Metadata::new(), spared), turn, note).await
+    async fn update_in_keel(&self, update: Update, to: &Remote, turn: &Turn) -> Result<Copied> {
+        let ready = self.ready(&update, to).await?;
+        let note = |request| self.note_sent(&update.name, request);
+        let saved = ready.save(self.user(), self.condition(update.old.as_ref()), turn, note).await?;
+        Ok(match update.action {
+            Action::SetAttributes(content) => {
+                Copied { source: update.source.state(content), ..ready.copied(saved) }
+            }
+            _ => ready.copied(saved),
+        })
+    }
+
+    async fn ready(&self, update: &Update, to: &Remote) -> Result<Ready> {
+        let source = match (&update.action, &update.old, &update.source) {
+            (Action::SetAttributes(_), Some(Entry::Keel(old)), new) => {
+                Source::Keel(old.clone().made_like(new))
+            }
+            (.., Entry::Local(entry)) if self.pair.is_watched => Source::Growing(entry.clone()),
+            (.., entry) => Source::of_entry(entry.clone()).context("there is nothing to copy")?,
         };
-        if let (Action::SetAttributes(content), Some(Entry::Keel(old))) = (action, old) {
-            return Ok(Copied {
-                source: source.state(content),
-                ..save(Source::Keel(old.made_like(&source))).await?
-            });
-        }
-        match Source::of_entry(source).context("there is nothing to copy")? {
-            Source::Local(entry) if self.pair.is_watched => save(Source::Growing(entry)).await,
-            source => save(source).await,
-        }
+        let spared = attributes_besides(update.attributes, update.source.attributes());
+        Ready::of(self.user(), &source, to, &Metadata::new(), spared).await
     }
 
     async fn update_local(

@@ -1,0 +1,309 @@
+//! A plain copy of many files. It compares nothing, but keeps a sync's [order](crate::order), and its
+//! [databases](crate::database) whole.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::{Attributes, Error, Kind, Pick, Recency, User};
+use keel_proof::{Condition, Key, Metadata};
+
+use crate::database::{Format, LocalPart, Part, endings, has_whole_pages, save_together, write_together};
+use crate::download::download_in_turn;
+use crate::order::{Commit, Finish, Moment, Place, sequence};
+use crate::turns::{Turn, Waits, run_in_waves};
+use crate::upload::Ready;
+use crate::{Done, Entry, Expect, LinkRule, LocalChange, LocalEntry, LocalPath, Remote, Source, Stored};
+
+const AT_ONCE: usize = 64;
+
+pub enum Transfer {
+    Upload(Source, Remote, Condition),
+    Download(Stored, LocalPath),
+}
+
+pub struct Copier<'a> {
+    pub user: &'a User,
+    /// They are added to those that the source gives a file.
+    pub labels: &'a Metadata,
+    pub links: &'a LinkRule,
+}
+
+/// A transfer, with its logs if it is a database's.
+struct Job {
+    transfer: Transfer,
+    logs: Option<Box<Logs>>,
+}
+
+struct Logs {
+    database: Entry,
+    copied: Vec<Transfer>,
+    /// The endings of those that only the destination has.
+    old: Vec<&'static str>,
+}
+
+impl Transfer {
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Upload(source, ..) => source.size(),
+            Self::Download(file, _) => file.content.size,
+        }
+    }
+
+    fn destination(&self) -> String {
+        match self {
+            Self::Upload(_, to, _) => to.address.path.clone(),
+            Self::Download(_, path) => path.to_path().to_string_lossy().into(),
+        }
+    }
+
+    fn entry(&self) -> Result<Option<Entry>> {
+        Ok(match self {
+            Self::Upload(Source::Local(file) | Source::Growing(file), ..) => Some(Entry::Local(file.clone())),
+            Self::Upload(Source::Keel(file), ..) | Self::Download(file, _) => Some(Entry::Keel(file.clone())),
+            Self::Upload(Source::Typed { path, size: Some(_) }, ..) => {
+                LocalEntry::at(&LocalPath::typed(&path.canonicalize()?)?)?.map(Entry::Local)
+            }
+            Self::Upload(..) => None,
+        })
+    }
+
+    fn kind(&self) -> Kind {
+        match self {
+            Self::Upload(Source::Local(file) | Source::Growing(file), ..) => file.attributes.kind,
+            Self::Upload(Source::Keel(file), ..) | Self::Download(file, _) => file.attributes().kind,
+            Self::Upload(..) => Kind::File,
+        }
+    }
+}
+
+impl Copier<'_> {
+    /// Copies files that the user has named, side by side. `take` gets each result. Returns how many were never begun.
+    pub async fn copy_each(&self, transfers: Vec<Transfer>, mut take: impl FnMut(Result<Done>)) -> usize {
+        let jobs = self.jobs(transfers, &mut take).await;
+        let place = |job: &Job| if self.comes_last(job) { Place::Signs } else { Place::Bulk };
+        self.run(Vec::from_iter(jobs.into_iter().map(|job| (place(&job), job))), take).await
+    }
+
+    /// The same for a folder's files, which arrive in their order.
+    pub async fn copy_in_order(&self, transfers: Vec<Transfer>, mut take: impl FnMut(Result<Done>)) -> usize {
+        let jobs = self.jobs(transfers, &mut take).await;
+        let count = jobs.len();
+        match self.in_order(jobs).await {
+            Ok(jobs) => self.run(jobs, take).await,
+            Err(error) => {
+                take(Err(error));
+                count - 1
+            }
+        }
+    }
+
+    /// They are in the order of their names.
+    async fn jobs(&self, transfers: Vec<Transfer>, take: &mut impl FnMut(Result<Done>)) -> Vec<Job> {
+        let mut transfers = BTreeMap::from_iter(transfers.into_iter().map(|it| (it.destination(), it)));
+        let all = &transfers;
+        let paged = all.iter().filter(|(_, it)| it.kind() == Kind::File && has_whole_pages(it.size()));
+        let looks =
+            stream::iter(paged).map(async |(name, it)| (name.clone(), self.logs_of(name, it, all).await));
+        let mut found = BTreeMap::from_iter(looks.buffer_unordered(AT_ONCE).collect::<Vec<_>>().await);
+        let mut jobs = Vec::new();
+        while let Some((name, transfer)) = transfers.pop_first() {
+            let Some(logs) = found.remove(&name).and_then(Result::transpose) else {
+                jobs.push(Job { transfer, logs: None });
+                continue;
+            };
+            let copied = Vec::from_iter(endings().filter_map(|it| transfers.remove(&format!("{name}{it}"))));
+            match logs {
+                Ok(logs) => jobs.push(Job { transfer, logs: Some(Box::new(Logs { copied, ..logs })) }),
+                Err(error) => take(Err(error.context(keel::printable(&name)))),
+            }
+        }
+        jobs
+    }
+
+    /// `None` unless this is a database with a log to copy or to delete. The caller fills in those to copy.
+    async fn logs_of(
+        &self,
+        name: &str,
+        transfer: &Transfer,
+        all: &BTreeMap<String, Transfer>,
+    ) -> Result<Option<Logs>> {
+        let is_copied = |ending: &str| all.get(&format!("{name}{ending}")).map(Transfer::kind);
+        if endings().filter_map(is_copied).any(|kind| kind != Kind::File) {
+            return Ok(None);
+        }
+        let copies_any = endings().any(|ending| is_copied(ending).is_some());
+        if let Transfer::Download(_, path) = transfer
+            && !copies_any
+            && !endings().any(|ending| path.with_ending(ending).is_taken())
+        {
+            return Ok(None);
+        }
+        let Some(database) = transfer.entry()? else { return Ok(None) };
+        let Some(format) = Format::of(&database, self.user).await? else { return Ok(None) };
+        let mut old = Vec::new();
+        for ending in format.endings.iter().copied().filter(|ending| is_copied(ending).is_none()) {
+            let is_there = match transfer {
+                Transfer::Upload(_, to, _) => self.has(&self.user.before_update(), to.key(), ending).await?,
+                Transfer::Download(_, path) => path.with_ending(ending).is_taken(),
+            };
+            // One that the source has too may be copied by another command.
+            if is_there && !self.has_log(&database, ending).await? {
+                old.push(ending);
+            }
+        }
+        if !copies_any && old.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(Logs { database, copied: Vec::new(), old }))
+    }
+
+    async fn has_log(&self, database: &Entry, ending: &str) -> Result<bool> {
+        match database {
+            Entry::Local(file) => Ok(file.path.with_ending(ending).is_taken()),
+            Entry::Keel(file) => self.has(self.user, file.key.clone(), ending).await,
+            Entry::Implied => Ok(false),
+        }
+    }
+
+    async fn has(&self, user: &User, mut key: Key, ending: &str) -> Result<bool> {
+        key.path.push_str(ending);
+        match user.stat(&key, Pick::Latest, Recency::Fresh).await {
+            Err(Error::Invalid(_)) => Ok(false),
+            latest => Ok(latest?.value.is_some_and(|version| version.content.is_some())),
+        }
+    }
+
+    async fn in_order(&self, jobs: Vec<Job>) -> Result<Vec<(Place, Job)>> {
+        let moments = stream::iter(&jobs).map(|job| self.moment_of(job));
+        let moments: Vec<_> = moments.buffered(AT_ONCE).try_collect().await?;
+        let names = Vec::from_iter(jobs.iter().map(|job| job.transfer.destination()));
+        let order = sequence(names.iter().map(String::as_str).zip(moments));
+        let mut jobs = Vec::from_iter(jobs.into_iter().map(Some));
+        let mut ordered = Vec::from_iter(order.into_iter().filter_map(|at| jobs[at].take()));
+        ordered.extend(jobs.into_iter().flatten());
+        ordered.sort_by_key(|job| self.comes_last(job));
+        let count = ordered.len();
+        Ok(Vec::from_iter(ordered.into_iter().enumerate().map(|(at, job)| match &job.transfer {
+            upload @ Transfer::Upload(..) => {
+                (Place::InLine(at).in_plain_upload(count - 1 - at, upload.kind(), upload.size()), job)
+            }
+            Transfer::Download(..) => (Place::InLine(at), job),
+        })))
+    }
+
+    /// Other authors' links do, as their rule needs.
+    fn comes_last(&self, job: &Job) -> bool {
+        matches!(&job.transfer, Transfer::Download(file, _) if file.is_anothers_link(self.user))
+    }
+
+    async fn moment_of(&self, job: &Job) -> Result<Option<Moment>> {
+        let mut last = None;
+        for transfer in job.logs.iter().flat_map(|logs| &logs.copied).chain([&job.transfer]) {
+            last = last.max(match transfer {
+                Transfer::Upload(Source::Local(file), ..) => Some(Moment::Local(Finish::of(file))),
+                Transfer::Upload(Source::Keel(file), ..) | Transfer::Download(file, _) => {
+                    Some(Moment::Keel(Commit::of_bytes(file, None, self.user).await?))
+                }
+                Transfer::Upload(..) => None,
+            });
+        }
+        Ok(last)
+    }
+
+    async fn run(&self, jobs: Vec<(Place, Job)>, mut take: impl FnMut(Result<Done>)) -> usize {
+        let start = |mut turn: Turn, job: Job| {
+            turn.is_one_request = job.logs.is_none();
+            (job.transfer.size(), async move { turn.run(self.run_one(job, &turn)).await })
+        };
+        let mut waiting = 0_usize;
+        let given_up = run_in_waves(&RefCell::default(), jobs, start, |result| match result {
+            Ok(done) => done.into_iter().for_each(|done| take(Ok(done))),
+            Err(error) if error.is::<Waits>() => waiting += 1,
+            Err(error) => take(Err(error)),
+        })
+        .await;
+        if waiting > 0 {
+            take(Err(Waits.into()));
+        }
+        given_up + waiting.saturating_sub(1)
+    }
+
+    async fn run_one(&self, Job { transfer, logs }: Job, turn: &Turn) -> Result<Vec<Done>> {
+        match (transfer, logs) {
+            (Transfer::Upload(source, to, condition), None) => {
+                let upload = async {
+                    let ready = self.ready(&source, &to).await?;
+                    let saved = ready.save(self.user, condition, turn, |_| async { Ok(()) }).await?;
+                    anyhow::Ok(vec![ready.copied(saved).done])
+                };
+                upload.await.with_context(|| to.address.to_string())
+            }
+            (Transfer::Download(file, path), None) => {
+                let expect = async { Ok(Expect::Anything) };
+                Ok(vec![download_in_turn(self.user, &file, path, expect, self.links, turn).await?.done])
+            }
+            (Transfer::Upload(source, to, condition), Some(logs)) => {
+                let saved = Box::pin(self.save_database(source, &to, condition, *logs, turn)).await;
+                saved.with_context(|| to.address.to_string())
+            }
+            (Transfer::Download(file, path), Some(logs)) => {
+                Box::pin(self.write_database(file, path, *logs, turn)).await
+            }
+        }
+    }
+
+    async fn ready(&self, source: &Source, to: &Remote) -> Result<Ready> {
+        Ready::of(self.user, source, to, self.labels, Attributes::bare(Kind::File)).await
+    }
+
+    async fn save_database(
+        &self,
+        source: Source,
+        database: &Remote,
+        condition: Condition,
+        logs: Logs,
+        turn: &Turn,
+    ) -> Result<Vec<Done>> {
+        let mut parts = Vec::new();
+        for transfer in [Transfer::Upload(source, database.clone(), condition)].into_iter().chain(logs.copied)
+        {
+            let Transfer::Upload(source, to, condition) = transfer else { continue };
+            parts.push(Part { save: Some(self.ready(&source, &to).await?), to, condition });
+        }
+        for ending in logs.old {
+            let address = database.address.with_path(format!("{}{ending}", database.address.path));
+            parts.push(Part {
+                to: Remote { address, ..*database },
+                condition: Condition::Always,
+                save: None,
+            });
+        }
+        let saved =
+            save_together(self.user, &logs.database, database, &parts, turn, |_| async { Ok(()) }).await?;
+        Ok(Vec::from_iter(parts.into_iter().zip(saved).map(|(part, saved)| match part.save {
+            Some(ready) => ready.copied(Some(saved)).done,
+            None => Done::Deleted(part.to.address, saved),
+        })))
+    }
+
+    async fn write_database(
+        &self,
+        file: Stored,
+        path: LocalPath,
+        logs: Logs,
+        turn: &Turn,
+    ) -> Result<Vec<Done>> {
+        let part = |path, file| LocalPart { path, expect: Expect::Anything, file };
+        let old = Vec::from_iter(logs.old.iter().map(|ending| path.with_ending(ending)));
+        let mut parts = Vec::from_iter(old.iter().map(|log| part(log.clone(), None)));
+        for transfer in logs.copied {
+            let Transfer::Download(file, path) = transfer else { continue };
+            parts.push(part(path, Some(file)));
+        }
+        let copies = write_together(self.user, part(path, Some(file)), parts, turn).await?;
+        let removed = old.into_iter().map(|log| Done::Local(LocalChange::Deleted, log, Kind::File));
+        Ok(Vec::from_iter(copies.into_iter().map(|copy| copy.done).chain(removed)))
+    }
+}

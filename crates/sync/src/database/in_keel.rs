@@ -1,0 +1,102 @@
+//! Changes a database and its logs in Keel, all in one block. That is a publication of the paths that begin with the
+//! database's (rules U1 to U3).
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use keel::Saved;
+use keel_client::{Error, Pick, Publication, Recency, User};
+use keel_proof::{Condition, Refusal, RequestId, Version, VersionNumber};
+
+use crate::growing::{Changed, look_again};
+use crate::turns::Turn;
+use crate::upload::Ready;
+use crate::{Conflict, Entry, Remote, keel_cause};
+
+/// A save of any other path with that beginning ends the publication.
+const TRIES: usize = 8;
+
+pub struct Part {
+    pub to: Remote,
+    pub condition: Condition,
+    /// `None` deletes it.
+    pub save: Option<Ready>,
+}
+
+/// Saves or deletes all of `parts` or none, and returns the version of each. Their bytes have been read since `source`,
+/// the database, was listed. `note` is called before each request that changes them.
+pub async fn save_together<Noted: Future<Output = Result<(), Error>>>(
+    user: &User,
+    source: &Entry,
+    database: &Remote,
+    parts: &[Part],
+    turn: &Turn,
+    note: impl Fn(RequestId) -> Noted,
+) -> Result<Vec<Saved>> {
+    // While its database stays as it is, a log only grows.
+    if let Entry::Local(listed) = source {
+        ensure!(look_again(listed).await?.stamp == listed.stamp, Changed);
+    }
+    if let [Part { condition, save: Some(only), .. }] = parts {
+        return Ok(Vec::from_iter(only.save(user, *condition, turn, note).await?));
+    }
+    turn.come().await?;
+    for _ in 0..TRIES {
+        let publication = user.begin_publication(&database.key()).await?;
+        let error = match publish(user, &publication, parts, turn, &note).await {
+            Ok(saved) => return Ok(saved),
+            Err(error) => error,
+        };
+        match keel_cause(&error) {
+            Some(Error::Refused(Refusal::Overtaken)) => continue,
+            // The next try takes its place, or it ends by itself.
+            Some(cause) if cause.class() == keel_client::Class::Unavailable => {}
+            _ => _ = publication.abandon().await,
+        }
+        return Err(error);
+    }
+    Err(Conflict::Raced.into())
+}
+
+async fn publish<Noted: Future<Output = Result<(), Error>>>(
+    user: &User,
+    publication: &Publication,
+    parts: &[Part],
+    turn: &Turn,
+    note: impl Fn(RequestId) -> Noted,
+) -> Result<Vec<Saved>> {
+    let stager = publication.stager();
+    let replaced = try_join_all(parts.iter().map(|part| part.stage(user, &stager, turn))).await?;
+    let update = publication.prepare(parts.len() as u32)?;
+    note(update.request_key().id).await?;
+    let outcome = user.submit(&update).await?;
+    outcome.saved()?;
+    let era = outcome.certificate.header.era;
+    let mut saved = Vec::new();
+    for number in replaced {
+        let mut next = Saved::of(outcome.clone())?;
+        next.version = number.next_in(era).ok_or(Error::Refused(Refusal::TooManyVersions))?;
+        saved.push(next);
+    }
+    Ok(saved)
+}
+
+impl Part {
+    /// Returns the number of the version that it will replace.
+    async fn stage(&self, user: &User, stager: &User, turn: &Turn) -> Result<VersionNumber> {
+        let key = self.to.key();
+        let latest = user.before_update().stat(&key, Pick::Latest, Recency::Fresh).await?.value;
+        let number = latest.as_ref().map(|it| it.number).unwrap_or_default();
+        let live = matches!(latest, Some(Version { content: Some(_), .. }));
+        let holds = match self.condition {
+            Condition::Always => true,
+            Condition::Absent => !live,
+            Condition::Version(wanted) => wanted == number,
+        };
+        ensure!(holds, Error::Conflict { latest: number, live });
+        match &self.save {
+            Some(ready) => ready.stage(user, stager, number, turn).await?,
+            None => _ = stager.delete(&key, Condition::Always).await?.saved()?,
+        }
+        Ok(number)
+    }
+}

@@ -1,0 +1,169 @@
+//! The order in which files were finished, as far as their times or their versions tell.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use keel::Timestamp;
+use keel::raw::PLACE_LABEL;
+use keel_client::{Class, Kind, User};
+use keel_proof::limits::INLINE_BYTES;
+use keel_proof::{Height, Time, VersionNumber};
+
+use crate::listing::folders_above;
+use crate::{LocalEntry, Stored, keel_cause};
+
+/// How many of a plain upload's last changes keep their order.
+const NEWEST: usize = 16;
+
+/// When a change takes effect.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    /// Before all others, in any order.
+    Bulk,
+    /// After those, in any order. It holds no data, and so can only tell of other files.
+    Signs,
+    /// As soon as it can.
+    Free,
+    /// After those with a lower number.
+    InLine(usize),
+    /// After all that are in line.
+    Last,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Moment {
+    Local(Finish),
+    Keel(Commit),
+}
+
+/// When a local file was finished. The clock of a file's times is coarse, so the later fields decide between neighbours.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Finish {
+    pub time: Timestamp,
+    pub notice: Notice,
+    /// The files that a moved folder brings have its time and notice, and keep their own order.
+    pub own_time: Timestamp,
+    pub bulk: Bulk,
+    pub inode: u64,
+}
+
+/// Nothing tells when a file without a notice came within its tick. A marker is most often empty, so those go last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Notice {
+    NoneForBytes,
+    Numbered(u64),
+    NoneForEmpty,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Bulk {
+    Large,
+    Small,
+    Empty,
+}
+
+/// When a version was saved. Only its time can be compared with those of other rings.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Commit {
+    time: Time,
+    block: Height,
+    place: Option<u64>,
+    modified: Option<Timestamp>,
+    bulk: Bulk,
+}
+
+/// The indexes of those that have a moment, in the order in which they go. A folder goes before all that changes in it.
+/// `files` are in the order of their names.
+pub fn sequence<'a>(files: impl Iterator<Item = (&'a str, Option<Moment>)>) -> Vec<usize> {
+    let mut placed = BTreeMap::new();
+    for (at, (name, moment)) in files.enumerate() {
+        let Some(moment) = moment else { continue };
+        placed.insert(name, (moment, at));
+        for folder in folders_above(name).chain([""]) {
+            if let Some((earliest, _)) = placed.get_mut(folder) {
+                *earliest = moment.min(*earliest);
+            }
+        }
+    }
+    let mut order = Vec::from_iter(placed.into_values());
+    order.sort_unstable();
+    Vec::from_iter(order.into_iter().map(|(_, at)| at))
+}
+
+impl Place {
+    /// The place in a plain upload of a change that this many others follow. ⚠ A long line is slow, since a leader lets
+    /// some requests go first, and each step to another ring takes a round trip.
+    pub fn in_plain_upload(self, followers: usize, kind: Kind, size: u64) -> Self {
+        match (kind, size) {
+            _ if followers < NEWEST => self,
+            (Kind::File, 0) | (Kind::Link, _) => Self::Signs,
+            _ => Self::Bulk,
+        }
+    }
+
+    /// The changes of one wave begin when all of the wave before have ended.
+    pub fn wave(self) -> u8 {
+        match self {
+            Self::Bulk => 0,
+            Self::Signs => 1,
+            Self::Free | Self::InLine(_) | Self::Last => 2,
+        }
+    }
+}
+
+impl Finish {
+    pub fn of(file: &LocalEntry) -> Self {
+        let time = file.stamp.changed;
+        let size = if file.attributes.kind == Kind::Folder { 0 } else { file.stamp.size };
+        let notice = if size == 0 { Notice::NoneForEmpty } else { Notice::NoneForBytes };
+        Self { time, notice, own_time: time, bulk: Bulk::of(size), inode: file.stamp.inode }
+    }
+}
+
+impl Commit {
+    pub fn of(file: &Stored) -> Self {
+        Self {
+            time: file.time,
+            block: file.born,
+            place: file.metadata.get(PLACE_LABEL).and_then(|text| str::from_utf8(text).ok()?.parse().ok()),
+            modified: file.attributes().modified,
+            bulk: Bulk::of(file.content.size),
+        }
+    }
+
+    /// That of the version since which only the file's permissions and labels have been set. It is later than the `synced`
+    /// one. A history that cannot be read counts as expired.
+    pub async fn of_bytes(latest: &Stored, synced: Option<VersionNumber>, user: &User) -> Result<Self> {
+        let mut written = None;
+        loop {
+            let file = written.as_ref().unwrap_or(latest);
+            if file.number.count() <= synced.map_or(0, VersionNumber::count) + 1 {
+                return Ok(Self::of(file));
+            }
+            match file.earlier(user, VersionNumber(file.number.0 - 1)).await {
+                Ok(Some(earlier)) if only_describes(file, &earlier) => written = Some(earlier),
+                Err(error) if keel_cause(&error).is_some_and(|it| it.class() == Class::Unavailable) => {
+                    return Err(error).with_context(|| latest.address.to_string());
+                }
+                _ => return Ok(Self::of(file)),
+            }
+        }
+    }
+}
+
+/// A marker that is made again has the same bytes too, and must not keep its old place.
+fn only_describes(file: &Stored, earlier: &Stored) -> bool {
+    let (now, then) = (file.attributes(), earlier.attributes());
+    (file.content, now.modified) == (earlier.content, then.modified)
+        && (now.mode != then.mode || file.labels() != earlier.labels())
+}
+
+impl Bulk {
+    fn of(size: u64) -> Self {
+        match size {
+            0 => Self::Empty,
+            1..=INLINE_BYTES => Self::Small,
+            _ => Self::Large,
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Carries out the copies of one [database](crate::database) and its logs, and the deletes of its old logs.
+
+use anyhow::{Context, Result};
+use keel_client::Kind;
+
+use super::Applier;
+use crate::database::{LocalPart, Part, save_together, write_together};
+use crate::pair::judge::Action;
+use crate::pair::plan::{Removal, Update, Whole};
+use crate::pair::record::{Agreed, fetch_of};
+use crate::turns::Turn;
+use crate::{Copied, Done, LocalChange, Remote};
+
+impl Applier<'_> {
+    /// `copies` are in the order of their names.
+    pub(super) async fn copy_database(
+        &self,
+        database: &Whole,
+        mut copies: Vec<Update>,
+        turn: &Turn,
+    ) -> Result<Vec<Done>> {
+        let old_logs = std::mem::take(&mut copies[0].logs);
+        let (copied, mut done) = match self.pair.destination.remote() {
+            Some(top) => {
+                let saved = self.save_database(top, database, &copies, &old_logs, turn).await;
+                saved.with_context(|| top.join(&database.name).address.to_string())?
+            }
+            None => self.write_database(database, &copies, &old_logs, turn).await?,
+        };
+        old_logs.iter().for_each(|log| self.note(&log.name, None));
+        for (copy, Copied { done: line, source, destination }) in copies.iter().zip(copied) {
+            self.note(&copy.name, Some(Agreed { source, destination }));
+            done.push(line);
+        }
+        Ok(done)
+    }
+
+    async fn save_database(
+        &self,
+        top: &Remote,
+        database: &Whole,
+        copies: &[Update],
+        old_logs: &[Removal],
+        turn: &Turn,
+    ) -> Result<(Vec<Copied>, Vec<Done>)> {
+        let mut parts = Vec::new();
+        for copy in copies {
+            let to = top.join(&copy.name);
+            let save = Some(self.ready(copy, &to).await?);
+            parts.push(Part { to, condition: self.condition(copy.old.as_ref()), save });
+        }
+        for log in old_logs {
+            parts.push(Part {
+                to: top.join(&log.name),
+                condition: self.condition(Some(&log.entry)),
+                save: None,
+            });
+        }
+        let note = |request| async move {
+            for name in copies.iter().map(|it| &it.name).chain(old_logs.iter().map(|it| &it.name)) {
+                self.note_sent(name, request).await?;
+            }
+            Ok(())
+        };
+        let to = top.join(&database.name);
+        let saved = save_together(self.user(), &database.source, &to, &parts, turn, note).await?;
+        let (mut copied, mut deleted) = (Vec::new(), Vec::new());
+        for (part, saved) in parts.into_iter().zip(saved) {
+            match part.save {
+                Some(ready) => copied.push(ready.copied(Some(saved))),
+                None => deleted.push(Done::Deleted(part.to.address, saved)),
+            }
+        }
+        Ok((copied, deleted))
+    }
+
+    async fn write_database(
+        &self,
+        database: &Whole,
+        copies: &[Update],
+        old_logs: &[Removal],
+        turn: &Turn,
+    ) -> Result<(Vec<Copied>, Vec<Done>)> {
+        let mut parts = Vec::new();
+        if copies[0].name != database.name {
+            let expect = self.expect(&database.name, database.old.as_ref(), None).await?;
+            parts.push(LocalPart { path: self.local_path(&database.name, Kind::File)?, expect, file: None });
+        }
+        for Update { name, source, old, action, .. } in copies {
+            let file = source.stored().context("there is nothing to copy")?;
+            let path = self.local_path(name, Kind::File).with_context(|| file.address.to_string())?;
+            self.note_sent(name, fetch_of(file.request)).await?;
+            let left = if let Action::Copy(left) = action { *left } else { None };
+            let expect = self.expect(name, old.as_ref(), left).await?;
+            parts.push(LocalPart { path, expect, file: Some(file.clone()) });
+        }
+        let mut deleted = Vec::new();
+        for Removal { name, entry, left } in old_logs {
+            let path = self.local_path(name, Kind::File)?;
+            deleted.push(Done::Local(LocalChange::Deleted, path.clone(), Kind::File));
+            parts.push(LocalPart { path, expect: self.expect(name, Some(entry), *left).await?, file: None });
+        }
+        let first = parts.remove(0);
+        Ok((write_together(self.user(), first, parts, turn).await?, deleted))
+    }
+}
