@@ -1,7 +1,7 @@
 # Catching up with a busy ring
 
 **Decided:** a member whose gap does not fit in one answer fetches final blocks by height, oldest first, 16 ranges at once from several peers. Each range ends in a certificate.
-**Status:** holds, if the member's link carries more than twice what the ring writes. **Code:** `consensus/src/blocks/ranges.rs`, `consensus/src/replica/fetch_ranges.rs`.
+**Status:** holds, and old ranges now [come from disk](replaying-from-disk.md). It works if the member's link carries more than twice what the ring writes. **Code:** `consensus/src/blocks/ranges.rs`, `consensus/src/replica/fetch_ranges.rs`.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Copying a state
 
 **Decided:** a copy descends the Merkle map from a certified root, and stops at nodes whose serial numbers show that it has them. Content follows, from several members.
-**Status:** holds, but the chunks part now fetches the content: see [one refill](one-refill.md). **Code:** `reads/src/state_transfer/`.
+**Status:** holds, but a copy has [one round](replaying-from-disk.md), and the chunks part now fetches the content: see [one refill](one-refill.md). **Code:** `reads/src/state_transfer/`.
 
 An empty secondary, or a member that lost its disk, takes a certified state from a peer that it does not trust, while the
 ring goes on. It descends the Merkle map from the certified root and fetches what it lacks. The question is when it may

@@ -1,6 +1,6 @@
 # SC1: a member that refills one ring is accused in its others
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -13,12 +13,10 @@ With 5 million files that lasted for over ten minutes. With one large file it di
 
 ## Fix
 
-None.
+A doubt names the ring of the last unanswered challenge, and counts only if the member claims to vote there. The member likewise ignores a challenger's doubt in a ring whose content it does not claim to have.
 
-## Cost
-
-A false alarm for the rest of the copy. At full size every refill is that long.
+A count for each ring was the other design. With a hundred rings, 20 unanswered challenges in one would take hours.
 
 ## Tests
 
-`audit/bugs/SC1.sh`, which is expected to fail.
+`a_member_that_refills_one_ring_is_not_doubted_in_its_others` in the simulator.

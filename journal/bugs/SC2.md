@@ -1,6 +1,6 @@
 # SC2: a member that was away copies the state again and again
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -14,12 +14,8 @@ Peers keep 15 s of blocks, and a round of the copy takes longer. For each change
 
 ## Fix
 
-None. The member can follow the same load by blocks, so the plan is to keep certified blocks on disk, and replay them.
-
-## Cost
-
-The ring has one fault less to spare until the load falls.
+The member [replays blocks from its peers' disks](../replaying-from-disk.md), and the rounds of copying are gone.
 
 ## Tests
 
-`audit/bugs/SC2.sh`, which is expected to fail, and may miss on a fast machine. The rows `away` and `wipe` of `lab/size.sh` try it at full size.
+`sim/tests/seats/long_absences.rs`. The rows `away` and `wipe` of `lab/size.sh` try it at full size.

@@ -500,7 +500,7 @@ impl Judge<'_> {
                 self.challenges(
                     surveyed,
                     server,
-                    |doubt| doubt.evasive,
+                    |doubt| doubt.evasive.is_some(),
                     "does not show its content when asked",
                 );
             }

@@ -307,8 +307,13 @@ impl Survey {
 
     /// The ring's other members that report this server for its storage challenges, in a way that `kind` accepts.
     pub fn doubters(&self, ring: &RingSurvey, server: ServerId, kind: fn(&Doubt) -> bool) -> Vec<ServerId> {
+        let votes_in = |ring: &RingId| self.rings.get(ring).is_some_and(|it| it.is(server, Activity::Voting));
         let doubts = |member: &ServerId| {
-            self.doubts.get(member).into_iter().flatten().any(|doubt| doubt.server == server && kind(doubt))
+            let mut reported = self.doubts.get(member).into_iter().flatten().filter(|it| it.server == server);
+            reported.any(|doubt| {
+                let evasive = doubt.evasive.filter(votes_in);
+                (doubt.failed > 0 || evasive.is_some()) && kind(&Doubt { evasive, ..*doubt })
+            })
         };
         ring.committee().servers().filter(|member| *member != server).filter(doubts).collect()
     }

@@ -75,6 +75,8 @@ struct Record {
     failed: u64,
     passed_since: u64,
     unanswered: u64,
+    /// The ring of the last challenge that was left unanswered.
+    unanswered_in: Option<RingId>,
 }
 
 enum Verdict {
@@ -134,7 +136,9 @@ impl Challenger {
             let tag = Tag(self.rng.below(u64::MAX));
             let SampleVersion { project, saved, .. } = open.sample_version;
             let (chunk, offset) = (ChunkId { project, hash: open.piece.hash }, open.piece.range.start);
-            let is_doubted = self.doubts.iter().any(|doubt| doubt.server == open.member);
+            let is_doubted = self.doubts.iter().any(|doubt| {
+                doubt.server == open.member && (doubt.failed > 0 || doubt.evasive == Some(open.ring))
+            });
             let challenge = Challenge { ring: open.ring, chunk, offset, saved, is_doubted };
             out.push(send(open.member, ToChunks::Challenge(tag, challenge)));
             self.open.insert(tag, OpenChallenge { until: now + PATIENCE, ..open });
@@ -191,7 +195,10 @@ impl Challenger {
                 *record = Record { failed: record.failed + 1, ..Record::default() };
                 out.push(Action::Notice(Notice::FailedChallenge(ring, member)));
             }
-            Verdict::Unanswered => record.unanswered += 1,
+            Verdict::Unanswered => {
+                record.unanswered += 1;
+                record.unanswered_in = Some(ring);
+            }
             Verdict::Moot => {}
         }
         self.tell_doubts(out);
@@ -306,8 +313,8 @@ impl OpenChallenge {
 
 impl Record {
     fn doubt(&self, server: ServerId) -> Option<Doubt> {
-        let evasive = self.unanswered >= EVASIVE_AFTER;
-        (self.failed > 0 || evasive).then_some(Doubt { server, failed: self.failed, evasive })
+        let evasive = self.unanswered_in.filter(|_| self.unanswered >= EVASIVE_AFTER);
+        (self.failed > 0 || evasive.is_some()).then_some(Doubt { server, failed: self.failed, evasive })
     }
 }
 

@@ -191,7 +191,9 @@ impl Machine for ChunkServer {
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Challenge(tag, asked))) => {
                 let has_all_content =
                     || self.reconciler.lacks_nothing(asked.ring) && !self.backfill.is_filling(asked.ring);
-                self.shortfalls.on_challenge(from, asked.is_doubted);
+                // In a ring that we are copying or checking, we do not claim to have the content.
+                self.shortfalls
+                    .on_challenge(from, asked.is_doubted && self.reconciler.has_content(asked.ring));
                 self.responder.on_challenge((from, tag), asked, has_all_content, &self.ctx, out);
             }
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Response(tag, response))) => {

@@ -2,6 +2,7 @@
 //! actions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keel_execution::ENTRY_WEIGHT;
@@ -10,7 +11,7 @@ use keel_machine::{
     Action, Context, Instant, Link, Notice, Now, Peer, Prefetcher, Provenance, RareEvent, Tick, Write,
 };
 use keel_proof::{Hash, Invalid, OfferedKey, RingId, ServerId, encode};
-use keel_wire::consensus::{Echo, ToConsensus};
+use keel_wire::consensus::{Echo, ToConsensus, ToMember};
 use keel_wire::reply::{Reply, Wait};
 use keel_wire::{Message, Tag};
 
@@ -33,6 +34,12 @@ pub(crate) enum Prefetching {
     /// With the time when it came.
     Message(Peer, Box<ToConsensus>, Instant),
     Orphan(RingId, Hash),
+    /// The answer to a `FetchRange`, which a lookup reads from the disk.
+    Range {
+        ring: RingId,
+        to: ServerId,
+        answer: Arc<OnceLock<ToMember>>,
+    },
     /// Nothing waits for upkeep.
     Upkeep,
 }

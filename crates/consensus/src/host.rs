@@ -74,7 +74,7 @@ impl Consensus {
         let mut checkpoints = Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]);
         let mut shared = Shared::new(context, batch_signer, fences, recovered.provenance);
         // Recovery only repeats what was done before the restart, so its actions are dropped. The exception is
-        // pins and unfinished copies of dropped saves, which a restart loses.
+        // what a restart loses: pins, unfinished copies of dropped saves, and the latest final blocks.
         let mut pins = Vec::new();
         checkpoints.unreplayed = Unreplayed::of(&logs);
         let replicas = Replicas::recover(
@@ -83,7 +83,9 @@ impl Consensus {
             logs,
             &mut checkpoints.child_states,
         );
-        pins.retain(|action| matches!(action, Action::Write(Write::Pin(..) | Write::SetAside(_))));
+        pins.retain(|action| {
+            matches!(action, Action::Write(Write::Pin(..) | Write::SetAside(_) | Write::Run(..)))
+        });
         checkpoints.unreplayed.drop_replaced(&replicas);
         pins.extend(checkpoints.unreplayed.pins());
         let ctx = &shared.ctx(now, &mut pins);
@@ -142,6 +144,12 @@ impl Consensus {
         Self { final_bytes, ..self }
     }
 
+    /// Final blocks stay on the disk for this long. The default is [`crate::BLOCKS_KEPT_FOR`].
+    pub fn keeping_blocks_for(mut self, time: Duration) -> Self {
+        self.checkpoints.blocks_kept_for = time;
+        self
+    }
+
     /// Takes a checkpoint after this many updates at the latest.
     pub fn storing_after(mut self, updates: u64) -> Self {
         self.checkpoints.limit_updates(updates);
@@ -193,6 +201,10 @@ impl Consensus {
             }
             Some(Prefetching::Orphan(ring, hash)) => {
                 self.replicas.visit(ring, |replica| replica.on_orphan_prefetched(hash))
+            }
+            Some(Prefetching::Range { ring, to, answer }) => {
+                let ctx = &mut self.shared.ctx(now, out);
+                self.replicas.visit(ring, |replica| replica.on_range_read(ctx, to, answer.get().cloned()));
             }
             Some(Prefetching::Upkeep) | None => {}
         }

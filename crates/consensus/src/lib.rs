@@ -48,5 +48,5 @@ pub use blocks::orphans::ORPHAN_BYTES;
 pub use ctx::OFFLOAD_WEIGHT;
 pub use host::{Consensus, LOG_CHECK};
 pub use replica::SILENCE;
-pub use wal::checkpoint::UNSTORED_UPDATES;
+pub use wal::checkpoint::{BLOCKS_KEPT_FOR, UNSTORED_UPDATES};
 pub use wal::record::{can_read_log, first_record, keys_in, log_after_voting, unknown_ring_in_log};

@@ -1,5 +1,8 @@
 //! What a machine asks its driver to do. Actions are started in order, and the machine never blocks on one.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, EpochChain, Hash, KeyRange, RingId, SecretKey, ServerId, Time};
 use keel_wire::Message;
@@ -86,6 +89,12 @@ pub enum Write {
     KeepFallback(Box<crate::Fallback>),
     /// Forgets the fallback with this id.
     DropFallback(Hash),
+    /// Keeps final blocks for members that are behind, as far as there is room. No sync covers them (rule R7).
+    Run(RingId, crate::Run),
+    /// Deletes every such block but those of these rings, with these times. A few of those may go too.
+    KeepRuns(BTreeMap<RingId, RangeInclusive<Time>>),
+    /// Says that a member is copying an earlier state of this ring, so that its nodes should stay a little longer.
+    HoldNodes(RingId),
 }
 
 /// The chunks that a [`Write::Pin`] protects.

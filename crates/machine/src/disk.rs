@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use keel_proof::content::ChunkId;
 use keel_proof::map::NodeSource;
-use keel_proof::{Blob, Hash, KeyRange, RingId, Time};
+use keel_proof::{Blob, Hash, Height, KeyRange, RingId, Time};
 use keel_wire::admin::Space;
 
-use crate::{Fallback, Leases, Owner};
+use crate::{Fallback, Leases, Owner, Run};
 
 /// Read access to the server's storage. Every part can read a [`Write`](crate::Write) here once the action has
 /// been carried out.
@@ -72,6 +72,11 @@ pub trait Disk: Send + Sync {
     /// Up to `limit` fallbacks whose ids follow `after`, in the order of their ids. `None` if they cannot be read.
     fn fallbacks_after(&self, _after: Option<Hash>, _limit: usize) -> Option<Vec<Fallback>> {
         Some(Vec::new())
+    }
+
+    /// Some of the [final blocks](crate::Write::Run) that follow this height, without a gap. Empty if the next is not kept.
+    fn runs_above(&self, _: RingId, _: Height) -> Vec<Run> {
+        Vec::new()
     }
 
     /// Whether so little space is left that new content should be declined.
@@ -172,6 +177,18 @@ impl dyn Disk {
     pub fn try_in_memory(&self, lookup: &Lookup) -> bool {
         self.without_waiting(&mut || lookup.run(self))
     }
+}
+
+/// All the runs on this disk that follow a height, up to the first gap.
+pub fn kept_runs(disk: &dyn Disk, ring: RingId, above: Height) -> impl Iterator<Item = Run> {
+    let mut read = Vec::new().into_iter();
+    let mut reached = above;
+    std::iter::from_fn(move || {
+        if read.len() == 0 {
+            read = disk.runs_above(ring, reached).into_iter();
+        }
+        read.next().inspect(|run| reached = run.top())
+    })
 }
 
 /// Some reads of the disk, for another thread to run. Most are dry runs, which only fill the caches.

@@ -30,6 +30,7 @@ mod lease;
 mod peer;
 mod prefetch;
 mod rare_event;
+mod run;
 mod tcp_feedback;
 mod tick;
 
@@ -44,7 +45,7 @@ pub use action::{Action, Part, Pinned, PrefetchClass, Ticket, Write};
 pub use backlog::{Backlog, Next, Patience};
 pub use clock::{Instant, Now};
 pub use context::Context;
-pub use disk::{Disk, Kept, Lookup, Scrubbed};
+pub use disk::{Disk, Kept, Lookup, Scrubbed, kept_runs};
 pub use dropped::{Branch, Dropped};
 pub use event::{Count, Event, Notice, RefillOrder, Refilled, Snapshot};
 pub use fallback::{Fallback, Jump, chunks_of, is_whole};
@@ -56,6 +57,7 @@ pub use lease::{Lease, Leases, Owner};
 pub use peer::{Link, Peer};
 pub use prefetch::Prefetcher;
 pub use rare_event::RareEvent;
+pub use run::Run;
 pub use tcp_feedback::{LinkProbe, TcpFeedback};
 pub use tick::{Tick, TickMeter};
 

@@ -62,6 +62,8 @@ pub enum RareEvent {
     FetchedInvalidBlock,
     /// Found the ring's state damaged on disk.
     FoundStateDamaged,
+    /// Began to replay the blocks of a long absence, from the other members' disks.
+    ReplayedBlocks,
     /// Caught up by copying the ring's state.
     CaughtUpByCopy,
     /// Began to copy a ring's state.

@@ -47,6 +47,8 @@ pub struct Shape {
     pub orphan_bytes: usize,
     /// How many updates may wait for a late checkpoint.
     pub unstored_updates: u64,
+    /// How long members keep final blocks on their disks. By default a short absence already calls for a copy.
+    pub blocks_kept_for: Duration,
     pub sign_time: Duration,
     pub sync_time: Duration,
     /// What each disk writes in a second. If `None`, a sync takes the same time whatever it covers.
@@ -75,6 +77,7 @@ impl Shape {
             offload_weight: keel_consensus::OFFLOAD_WEIGHT,
             orphan_bytes: keel_consensus::ORPHAN_BYTES,
             unstored_updates: keel_consensus::UNSTORED_UPDATES,
+            blocks_kept_for: Duration::ZERO,
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
             disk_mib_s: None,

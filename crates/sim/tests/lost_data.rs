@@ -96,8 +96,26 @@ fn a_member_that_ignores_challenges_is_reported() {
         from == Node::Server(HOLDER) && matches!(message, Message::Chunks(ToChunks::Response(..)))
     });
     sim.run_for(secs(30));
-    assert_eq!(doubted(&mut sim, |doubt| doubt.evasive), [(HOLDER, 3)]);
+    assert_eq!(doubted(&mut sim, |doubt| doubt.evasive.is_some()), [(HOLDER, 3)]);
     assert!(!sim.rare.contains_key(&FAILED));
+}
+
+#[test]
+fn a_member_that_refills_one_ring_is_not_doubted_in_its_others() {
+    let mut sim = cluster(challenging);
+    save_files(&mut sim, [4096]);
+    sim.run_for(secs(80));
+    sim.wipe(HOLDER);
+    sim.lose(|_, to, message| {
+        to == Node::Server(HOLDER) && matches!(message, Message::Chunks(ToChunks::Member { .. }))
+    });
+    sim.start(HOLDER);
+    sim.run_for(secs(40));
+    let job = sim.operate(async |operator| operator.survey().await);
+    let survey = sim.finish(&job, secs(20)).unwrap();
+    let catalog = &survey.rings[&RingId::CATALOG];
+    assert!(survey.doubts.values().flatten().any(|doubt| doubt.evasive == Some(RingId(1))));
+    assert_eq!((survey.doubters(catalog, HOLDER, |_| true), catalog.seats[&HOLDER].handicap), (vec![], None));
 }
 
 #[test]

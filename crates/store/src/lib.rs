@@ -6,6 +6,7 @@
 //! tables/  the list of each pack's chunks       never synced; made again from the pack if damaged
 //! content/ where the other content folders are  each has its own packs/ and tables/
 //! nodes/   each ring's Merkle map               append-only; compacted when mostly dead; copied from peers if damaged
+//! blocks/  final blocks, for members behind     never awaited; deleted by age, and for room
 //! index/   chunk locations, leases, checkpoints rebuilt from the tables if damaged
 //! fallbacks     a copy of the index's fallbacks  appended to before a checkpoint; absent until there is one
 //! checkpoints   a primary's checkpoints         replaced whole; taken from the index if damaged
@@ -34,6 +35,7 @@ mod content_folders;
 mod device;
 mod error;
 mod fallbacks;
+mod final_blocks;
 mod format;
 mod index;
 mod inherited_nodes;
@@ -221,6 +223,9 @@ impl Store {
                 }
                 return;
             }
+            Write::Run(ring, run) => return self.shared.final_blocks.add(*ring, run.clone()),
+            Write::KeepRuns(times) => return self.shared.final_blocks.keep_only(times.clone()),
+            Write::HoldNodes(ring) => return self.shared.nodes.hold(*ring),
             Write::BeginCopy(epoch_chain) => return self.shared.nodes.begin_copy(epoch_chain),
             Write::Pin(ring, time, pinned) => return kept.with_pins(|pins| pins.pin(*ring, *time, pinned)),
             Write::Unpin(ring, before) => return kept.with_pins(|pins| pins.release(*ring, *before)),
@@ -311,6 +316,10 @@ impl Store {
             self.shared.writers.lock().push(Arc::clone(&queue));
             self.queues.extend([(Part::Chunks, chunks), (Part::Consensus, Arc::clone(&queue))]);
             self.spawn("store-log".into(), move |_| wal_writer.run(&queue))?;
+            self.spawn("store-blocks".into(), |shared| {
+                shared.final_blocks.run();
+                Ok(())
+            })?;
         }
         if self.shared.cache_sweep.is_some() {
             let (sweeping, stopped) = mpsc::channel();
@@ -378,6 +387,7 @@ impl Drop for Store {
     fn drop(&mut self) {
         self.queues.iter().for_each(|(_, queue)| queue.close());
         self.running.clear();
+        self.shared.final_blocks.close();
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }

@@ -155,6 +155,7 @@ impl PackWriter {
             Write::Lease(id, _) | Write::Adopt(id) => self.packer.adopt(id)?,
             Write::Pin(..) | Write::Unpin(..) | Write::Discard(..) | Write::BeginCopy(_) => {}
             Write::KeepFallback(_) | Write::DropFallback(_) => {}
+            Write::Run(..) | Write::KeepRuns(_) | Write::HoldNodes(_) => {}
             Write::FindFallbacks(jump) => self.checkpoints.push(Chore::FindFallbacks(jump)),
             Write::Abandon(ring) => self.checkpoints.push(Chore::Abandon(ring)),
             Write::SetAside(dropped) => self.checkpoints.push(Chore::SetAside(dropped)),

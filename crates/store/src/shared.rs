@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Disk, Fallback, Lookup, Scrubbed, Space};
+use keel_machine::{Disk, Fallback, Lookup, Run, Scrubbed, Space};
 use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::map::NodeSource;
-use keel_proof::{Blob, Hash, KeyRange, RingId, Role};
+use keel_proof::{Blob, Hash, Height, KeyRange, RingId, Role};
 use parking_lot::Mutex;
 
 use crate::checkpoint_file::CheckpointFile;
@@ -17,6 +17,7 @@ use crate::chunks::{self, Cache, CacheSweep, Hot, Kept};
 use crate::content_folders::ContentFolders;
 use crate::device::{self, Device};
 use crate::fallbacks::Fallbacks;
+use crate::final_blocks::FinalBlocks;
 use crate::index::{self, Index, Table};
 use crate::nodes::Nodes;
 use crate::owner::Owner;
@@ -42,6 +43,7 @@ pub struct Shared {
     /// A secondary has none, since it can copy every state again.
     pub checkpoint_file: Option<CheckpointFile>,
     pub fallbacks: Fallbacks,
+    pub final_blocks: FinalBlocks,
     pub kept: Arc<Kept>,
     pub cache: Cache,
     pub cache_sweep: Option<CacheSweep>,
@@ -99,6 +101,7 @@ impl Shared {
             role: config.role,
             device,
             fallbacks: Fallbacks::open(folder, device, index.clone())?,
+            final_blocks: FinalBlocks::open(folder.join("blocks"), device),
             index,
             checkpoint_file,
             kept,
@@ -188,6 +191,10 @@ impl Disk for Shared {
 
     fn fallbacks_after(&self, after: Option<Hash>, limit: usize) -> Option<Vec<Fallback>> {
         index::unless_damaged(self.index.page(Table::Fallbacks, after, limit)).ok()
+    }
+
+    fn runs_above(&self, ring: RingId, above: Height) -> Vec<Run> {
+        self.final_blocks.runs_above(ring, above)
     }
 
     fn nearly_full(&self) -> bool {

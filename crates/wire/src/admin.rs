@@ -56,8 +56,9 @@ pub struct Doubt {
     pub server: ServerId,
     /// How many challenges the other server has failed since it last passed many in a row.
     pub failed: u64,
-    /// Whether the other server has left many challenges in a row unanswered, or answered them only with excuses.
-    pub evasive: bool,
+    /// Set if the other server has left many challenges in a row unanswered, or answered them only with excuses: the ring
+    /// of the latest. That counts against it only if it claims to vote there.
+    pub evasive: Option<RingId>,
 }
 
 /// A server's report on one ring. The quorums and evidence can be verified, and the rest is the server's

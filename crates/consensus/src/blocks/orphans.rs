@@ -61,6 +61,14 @@ pub(crate) enum Origin {
     /// A quorum has voted for the block or for a descendant, so honest members have checked its users' signatures
     /// (rule H2).
     Vouched,
+    /// The same, if it was certified so long ago that its content may have expired. It may come without that (rule R7).
+    Old,
+}
+
+impl Origin {
+    pub fn is_vouched(self) -> bool {
+        matches!(self, Self::Vouched | Self::Old)
+    }
 }
 
 #[derive(Default)]
@@ -150,7 +158,7 @@ impl Orphans {
         let (bytes, memory) = (full_block_bytes(&full_block), keel_wire::memory_bytes(&full_block));
         self.bytes += bytes;
         *self.memory.entry(supplier).or_default() += memory;
-        if origin == Origin::Vouched {
+        if origin.is_vouched() {
             let Header { height, parent, .. } = full_block.block.header;
             self.links.insert(hash, Link { height, parent, bytes });
         }
@@ -169,9 +177,16 @@ impl Orphans {
 
     /// Adds a block that this server has held, to be executed again on another state. It is never dropped for room,
     /// since nobody else may have it. Without its content, it takes no more memory than it did before.
-    pub fn insert_own(&mut self, hash: Hash, block: Arc<Block>, me: ServerId, parent_is_held: bool) {
+    pub fn insert_own(
+        &mut self,
+        hash: Hash,
+        block: Arc<Block>,
+        origin: Origin,
+        me: ServerId,
+        parent_is_held: bool,
+    ) {
         self.remove(&hash);
-        let (full_block, origin) = (FullBlock { block, contents: Vec::new() }, Origin::Vouched);
+        let full_block = FullBlock { block, contents: Vec::new() };
         let orphan = Orphan {
             full_block,
             origin,
@@ -342,7 +357,7 @@ impl Orphans {
 }
 
 fn drop_key(hash: Hash, full_block: &FullBlock, origin: Origin) -> (bool, Height, Hash) {
-    (origin != Origin::Vouched, full_block.block.header.height, hash)
+    (!origin.is_vouched(), full_block.block.header.height, hash)
 }
 
 fn children(by_parent: &BTreeSet<(Hash, Hash)>, parent: Hash) -> impl Iterator<Item = Hash> + '_ {
@@ -385,7 +400,7 @@ mod tests {
     #[test]
     fn a_block_that_we_held_before_is_not_replaced_by_what_a_peer_sends() {
         let (mut orphans, own) = (Orphans::new(ORPHAN_BYTES), block(1000, Hash::default()));
-        orphans.insert_own(own.header.hash(), Arc::clone(&own), ME, false);
+        orphans.insert_own(own.header.hash(), Arc::clone(&own), Origin::Vouched, ME, false);
         let junk = Block { header: own.header.clone(), batch: Batch { view: View(7), entries: Vec::new() } };
         let junk = FullBlock { block: Arc::new(junk), contents: Vec::new() };
         orphans.insert(own.header.hash(), junk, Origin::Vouched, PEER, true);
@@ -443,7 +458,7 @@ mod tests {
     #[test]
     fn a_block_that_we_held_before_is_never_dropped_for_room() {
         let (mut orphans, own) = (Orphans::new(ORPHAN_BYTES), block(1000, Hash::default()));
-        orphans.insert_own(own.header.hash(), Arc::clone(&own), ME, true);
+        orphans.insert_own(own.header.hash(), Arc::clone(&own), Origin::Vouched, ME, true);
         let contents = vec![vec![0; 1 << 20].into()];
         for block in (1..100).map(|height| block(height, Hash::default())) {
             let hash = block.header.hash();

@@ -101,6 +101,12 @@ impl Peers {
         self.is_alive(now, server) && now.since(self.heard[&server].mark.1) <= STUCK
     }
 
+    /// Whether a live member says that it is unfit, or any server has lately sent a SYNC. Either may be catching up.
+    pub fn any_straggles(&self, now: Instant) -> bool {
+        self.guests(now).next().is_some()
+            || self.heard.values().any(|heard| !heard.latest.fit && now.since(heard.at) <= LOST)
+    }
+
     pub fn says_nearly_full(&self, server: ServerId) -> bool {
         self.heard.get(&server).is_some_and(|heard| heard.latest.is_nearly_full)
     }

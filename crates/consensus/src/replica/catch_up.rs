@@ -2,8 +2,8 @@
 //!
 //! Heartbeats say which peers are ahead, and a `SyncInfo` proves it. Blocks are then fetched by hash, from the
 //! newest backwards, so that each block is checked against its child's parent hash before it takes any memory. A
-//! gap that one answer does not close is left to [`super::fetch_ranges`]. A member that is too far behind for
-//! either, or whose state is damaged, asks the reads part for a state transfer.
+//! gap that one answer does not close is left to [`super::fetch_ranges`], however old it is. A member asks the reads
+//! part for a state transfer only if it has no state or a damaged one, or if no peer gives it the next block (rule R7).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use super::Replica;
 use super::choices::Choices;
 use super::serve_blocks::{FETCH_BYTES, FETCH_MEMORY};
 use crate::blocks::BlockId;
-use crate::blocks::block_tree::{BlockTree, RECENT, RECENT_BLOCKS};
+use crate::blocks::block_tree::{BlockTree, RECENT};
 use crate::blocks::orphans::{Origin, full_block_bytes};
 use crate::blocks::ranges::Ranges;
 use crate::ctx::Ctx;
@@ -60,6 +60,9 @@ const INQUIRY_SPACING: Duration = Duration::from_millis(100);
 /// How often the request for a state transfer is repeated.
 const COPY_REPEAT: Duration = Duration::from_secs(1);
 
+/// After this long without a live member to replay from, a former member may have a state to give (rule M6).
+const ALONE_AFTER: Duration = Duration::from_secs(2);
+
 /// Rule R6: a ring that has certified nothing for this long may be waiting for our vote. Its members' word would not do.
 const STOPPED_AFTER: Duration = Duration::from_secs(3);
 
@@ -81,6 +84,14 @@ pub(super) struct CatchUp {
     pub ranges: Option<Ranges>,
     /// The ranges that peers have requested and that we have not sent yet, oldest first.
     pub range_requests: Vec<(ServerId, Height, Height)>,
+    /// For each peer, how many of its ranges are being read from our disk.
+    pub range_reads: BTreeMap<ServerId, usize>,
+    /// Whether a replay of old blocks has failed, so that only a state transfer will do.
+    pub has_given_up_replay: bool,
+    /// Since when we have been far behind, with no other member to ask.
+    alone_since: Option<Instant>,
+    /// Whether a replayed block has come without some of its content.
+    pub has_left_content_out: bool,
     /// Selects the peer to ask, and rises with each failure.
     turn: usize,
     /// How many fetches have failed since we last reached a certificate.
@@ -211,6 +222,11 @@ impl CatchUp {
         self.serve_limits.entry(peer).or_default().spend(now, bytes as u64, SERVE_RATE);
     }
 
+    /// Notes that a range has become final.
+    pub fn on_progress(&mut self) {
+        self.failures = 0;
+    }
+
     pub fn try_another_peer(&mut self) {
         self.turn += 1;
         self.failures += 1;
@@ -250,8 +266,15 @@ impl Replica {
         self.orphans.drop_up_to(self.blocks.height());
         self.get_sync_info_of_those_ahead(ctx);
         self.serve_ranges(ctx);
-        if !self.wants_a_seat() || self.catch_up.damaged || self.is_out_of_reach() {
+        let is_alone = !self.others().any(|server| self.pacemaker.peers().is_alive(ctx.instant(), server));
+        let since = self.catch_up.alone_since.unwrap_or(ctx.instant());
+        self.catch_up.alone_since = Some(since).filter(|_| is_alone && self.is_far_behind());
+        self.catch_up.has_given_up_replay &= self.is_far_behind();
+        if !self.wants_a_seat() || self.catch_up.damaged || self.is_out_of_reach(ctx) {
             self.catch_up.ranges = None;
+        } else if self.is_far_behind() && self.catch_up.ranges.is_none() {
+            ctx.rare(self.ring(), RareEvent::ReplayedBlocks);
+            self.catch_up.ranges = Some(Ranges::small(ctx.instant(), ctx.orphan_bytes));
         }
         if !self.wants_a_seat() {
             return;
@@ -259,9 +282,8 @@ impl Replica {
         self.fetch_ranges(ctx);
         // A recovery may have chosen a header that only a follower has (rule F3).
         let is_fenced = self.pbft.state().fenced;
-        let is_alone = !self.others().any(|server| self.pacemaker.peers().is_alive(ctx.instant(), server));
         if self.catch_up.damaged
-            || self.is_too_far_behind()
+            || self.is_too_far_behind(ctx)
             || is_fenced && is_alone && self.catch_up.goal.is_some()
         {
             let has_stopped = ctx.now.time.since(self.certified_time()) > STOPPED_AFTER;
@@ -270,7 +292,7 @@ impl Replica {
             let is_needed = (has_stopped || lacks_space) && !is_fenced && self.holds_the_rings_key(ctx);
             self.catch_up.ask_for_copy(ctx, &self.epoch_chain, is_fenced, is_needed);
             self.pass_on_skipped_splits(ctx);
-        } else if self.catch_up.goal.is_none() {
+        } else if self.catch_up.goal.is_none() || self.is_replaying() {
             self.catch_up.copying = None;
         }
         if self.catch_up.fetch.take_if(|fetch| fetch.until <= ctx.instant()).is_some() {
@@ -435,7 +457,7 @@ impl Replica {
     /// certified header of this epoch (rule M6). They send no heartbeats, so we cannot tell which of them are up.
     fn fetch(&mut self, ctx: &mut Ctx, wanted: Wanted) {
         let is_fetching = self.catch_up.fetch.is_some() || self.catch_up.ranges.is_some();
-        if is_fetching || self.catch_up.damaged || self.is_out_of_reach() {
+        if is_fetching || self.catch_up.damaged || self.is_far_behind() {
             return;
         }
         let mut peers: Vec<_> =
@@ -504,7 +526,7 @@ impl Replica {
             self.catch_up.try_another_peer();
         }
         if bytes >= FETCH_BYTES {
-            self.catch_up.ranges = Some(Ranges::new(count, bytes));
+            self.catch_up.ranges = Some(Ranges::like(ctx.instant(), ctx.orphan_bytes, count, bytes));
             self.fetch_ranges(ctx);
         }
         if let Some(wanted) = self.wanted().filter(|_| count > 0) {
@@ -513,18 +535,18 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether the blocks that we lack are older than any peer keeps.
-    fn is_out_of_reach(&self) -> bool {
-        let last = &self.blocks.last().header;
-        self.catch_up.best.as_ref().is_some_and(|best| {
-            best.header.time.since(last.time) > RECENT
-                && best.header.height.0 > last.height.0 + RECENT_BLOCKS as u64
-        })
+    /// Whether we are far behind, and a replay is no way back. It would store content, for which a full disk has no room.
+    fn is_out_of_reach(&self, ctx: &Ctx) -> bool {
+        self.is_far_behind()
+            && (self.blocks.certificate().is_none()
+                || self.catch_up.has_given_up_replay
+                || self.catch_up.alone_since.is_some_and(|since| ctx.instant().since(since) > ALONE_AFTER)
+                || ctx.context.disk.nearly_full())
     }
 
     /// Whether to give up on fetching blocks, and copy a state instead.
-    fn is_too_far_behind(&self) -> bool {
-        self.is_out_of_reach()
+    fn is_too_far_behind(&self, ctx: &Ctx) -> bool {
+        self.is_out_of_reach(ctx)
             || self.catch_up.goal.is_some() && self.catch_up.failures >= self.pbft.committee().members.len()
     }
 
@@ -532,6 +554,7 @@ impl Replica {
     pub fn on_copied(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
         self.catch_up.copying = None;
         self.catch_up.failures = 0;
+        self.catch_up.has_given_up_replay = false;
         let Header { epoch, height, .. } = snapshot.certificate.header;
         if self.epoch_chain.has_lost(epoch, height) {
             return;
@@ -600,7 +623,7 @@ impl Replica {
         self.blocks.jump_to(snapshot);
         self.on_state_replaced();
         self.orphans.parent_is_held(snapshot.certificate.header.hash());
-        candidates.into_iter().for_each(|block| self.receive_own(block));
+        candidates.into_iter().for_each(|(block, origin)| self.receive_own(block, origin));
         self.on_final_header_moved(ctx, 0);
         self.follow(ctx, snapshot.epoch_chain.since(self.pbft.committee().epoch))
             .expect("an epoch chain is verified");

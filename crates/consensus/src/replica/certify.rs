@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Part, RareEvent};
+use keel_machine::{Action, Count, Event, Part, RareEvent, Run, Write};
 use keel_proof::{Block, Certificate, EpochChange, Header, Invalid, Phase, QuorumCert, Time, Verified};
 
 use super::Replica;
@@ -98,11 +98,12 @@ impl Replica {
     /// Applies the certificate of each range that has been executed.
     pub(super) fn finalize_ranges(&mut self, ctx: &mut Ctx) {
         while let Some(ranges) = &mut self.catch_up.ranges {
-            ranges.on_finalized(self.blocks.height());
+            ranges.on_finalized(ctx.instant(), self.blocks.height());
             let is_held =
                 |certificate: &&Verified<Certificate>| self.blocks.holds(&certificate.header.hash());
             let Some(certificate) = ranges.next_certificate().filter(is_held).cloned() else { return };
             ranges.remove_next();
+            self.catch_up.on_progress();
             self.on_certificate(ctx, certificate, false);
         }
     }
@@ -120,6 +121,9 @@ impl Replica {
         if !logged && period(before) != period(certificate.header.time) {
             ctx.log(self.ring(), ReplicaRecord::QuorumCert(Arc::clone(&certificate.0)));
         }
+        let blocks = Vec::from_iter(finals.iter().map(|held| Arc::clone(&held.block)));
+        let run = Run { blocks: blocks.clone(), certificate: certificate.clone().into_inner() };
+        ctx.out.push(Action::Write(Write::Run(self.ring(), run)));
         // A follower is sent no votes.
         if self.is_member() {
             self.turnout.on_certificate(ctx.instant(), self.pbft.committee());
@@ -150,7 +154,14 @@ impl Replica {
             finals.iter().flat_map(|held| &held.executed.outcomes).map(|(request, _)| *request),
             weight,
         );
-        self.publish(ctx, finals.into_iter().map(|held| held.block).collect());
+        if finals.iter().any(|held| held.is_partial) {
+            // Without the blocks, the chunks part finds a gap, and looks for what is missing.
+            self.catch_up.has_left_content_out = true;
+            self.on_counted(Count::Withdrawn { has_content: false });
+            self.publish(ctx, Vec::new());
+        } else {
+            self.publish(ctx, blocks);
+        }
     }
 
     /// Tells PBFT, the pacemaker and the proposer that the final header has moved, over blocks of this total

@@ -53,11 +53,11 @@ impl Replica {
     }
 
     /// Takes in a block that this server has held, to be executed again once its parent is held.
-    pub(super) fn receive_own(&mut self, block: Arc<Block>) {
+    pub(super) fn receive_own(&mut self, block: Arc<Block>, origin: Origin) {
         let hash = block.header.hash();
         if block.header.height > self.blocks.height() && !self.blocks.holds(&hash) {
             let parent_is_held = self.blocks.holds(&block.header.parent);
-            self.orphans.insert_own(hash, block, self.me, parent_is_held);
+            self.orphans.insert_own(hash, block, origin, self.me, parent_is_held);
         }
     }
 
@@ -148,7 +148,7 @@ impl Replica {
         let origin = checked.orphan.origin;
         match checked.result {
             Some(Ok(executed)) if parent_is_held => {
-                self.hold(ctx, checked.hash, checked.orphan.full_block, executed, origin == Origin::Vouched);
+                self.hold(ctx, checked.hash, checked.orphan.full_block, executed, origin.is_vouched());
             }
             Some(Err(Error::Invalid(why))) if origin == Origin::Proposed && is_of_this_view => {
                 self.pacemaker.on_invalid_proposal();
@@ -172,7 +172,7 @@ impl Replica {
     fn rules_for_orphan(&self, ctx: &Ctx, hash: &Hash, orphan: &Orphan) -> Option<Rules> {
         // A leader that has sent one invalid block could keep us busy with more.
         let is_from_a_cheat = orphan.origin == Origin::Proposed && self.pacemaker.leader_has_cheated();
-        let is_over_the_limit = orphan.origin != Origin::Vouched
+        let is_over_the_limit = !orphan.origin.is_vouched()
             && ctx.unvouched.get(&self.pbft.leader()).is_some_and(|weight| *weight > UNVOUCHED_WEIGHT)
             && self.blocks.unvouched_weight(self.pbft.view()) > LEAST_UNVOUCHED_WEIGHT;
         if is_from_a_cheat || is_over_the_limit || self.blocks.holds(hash) {
@@ -219,15 +219,20 @@ impl Replica {
         let FullBlock { block, contents } = full_block;
         pin(ctx, self.ring(), &self.blocks.last().header, &block, &executed);
         self.prefetch_upkeep(ctx, &executed);
-        for (index, chunk, _) in saved_inline(&block, &executed) {
-            ctx.out.push(Action::Write(Write::Chunk(chunk, contents[index].blob())));
+        let mut is_partial = false;
+        for (index, chunk, content) in saved_inline(&block, &executed) {
+            match contents.get(index).filter(|bytes| bytes.len() as u64 == content.size) {
+                Some(bytes) => ctx.out.push(Action::Write(Write::Chunk(chunk, bytes.blob()))),
+                None => is_partial = true,
+            }
         }
-        ctx.log(self.ring(), ReplicaRecord::Block(block.clone()));
         let tip = BlockId { height: block.header.height, hash };
         if self.pbft.is_proposed(tip) {
             self.catch_up.on_proposal_executed(ctx.instant(), block.header.time);
         }
-        let held = Held::new(block, executed, (!vouched).then(|| (self.pbft.view(), self.pbft.leader())));
+        let mut held = Held::new(block, executed, (!vouched).then(|| (self.pbft.view(), self.pbft.leader())));
+        held.is_partial = is_partial;
+        ctx.log(self.ring(), ReplicaRecord::of_block(&held));
         held.charge(ctx.unvouched);
         self.blocks.hold(hash, held);
         self.orphans.parent_is_held(hash);
@@ -317,10 +322,12 @@ fn check(
 ) -> Result<Executed, Error> {
     let FullBlock { block, contents } = &orphan.full_block;
     let executed = match orphan.origin {
-        Origin::Vouched => rules.replay(header, state, block),
+        Origin::Vouched | Origin::Old => rules.replay(header, state, block),
         Origin::Proposed | Origin::Fetched => rules.check(header, state, block),
     }?;
-    let whole = saved_inline(block, &executed)
-        .all(|(index, _, content)| contents.get(index).map(Inline::describe) == Some(content));
+    let whole = saved_inline(block, &executed).all(|(index, _, content)| match contents.get(index) {
+        Some(bytes) if bytes.is_empty() && content.size > 0 => orphan.origin == Origin::Old,
+        bytes => bytes.map(Inline::describe) == Some(content),
+    });
     if whole { Ok(executed) } else { Err(Invalid::Content.into()) }
 }

@@ -1,15 +1,17 @@
 //! Catching up faster than a busy ring goes on: fetching final blocks in [ranges](crate::blocks::ranges).
 //!
 //! A fetch by hash brings one answer in a round trip, and nothing can be executed until the oldest block has come. So
-//! once such an answer is full, the rest of the gap is fetched in ranges.
+//! once such an answer is full, the rest of the gap is fetched in ranges. So is any gap that is older than
+//! the blocks in the peers' memory (rule R7).
 
 use keel_machine::RareEvent;
 use keel_proof::{Certificate, Height, Invalid, ServerId, Verified};
 use keel_wire::consensus::{FullBlock, ToMember};
 
 use super::Replica;
+use crate::blocks::block_tree::RECENT;
 use crate::blocks::orphans::{Origin, full_block_bytes};
-use crate::blocks::ranges::Peer;
+use crate::blocks::ranges::{Failure, Peer};
 use crate::ctx::Ctx;
 
 impl Replica {
@@ -17,20 +19,28 @@ impl Replica {
     /// or once no peer has the next one.
     pub(super) fn fetch_ranges(&mut self, ctx: &mut Ctx) {
         let Some(mut ranges) = self.catch_up.ranges.take() else { return };
-        ranges.on_finalized(self.blocks.height());
+        ranges.on_finalized(ctx.instant(), self.blocks.height());
+        // Rule X5 would drop the blocks, through no fault of their senders.
+        if *ctx.waits_for_checkpoint {
+            ranges.excuse_delay(ctx.instant());
+            return self.catch_up.ranges = Some(ranges);
+        }
         ranges.fail_silent_peers(ctx.instant());
-        // If a block of an arrived range is missing, it came with the wrong content and was dropped.
+        // If a block of an arrived range is missing, it came with the wrong content or found no room, and was dropped.
         let has_lost_a_block =
             ranges.next_certificate().is_some_and(|next| self.highest_missing(next).is_some());
         if has_lost_a_block && let Some(peer) = ranges.remove_next() {
-            ranges.on_failed(peer);
+            ranges.on_failed(peer, Failure::Passing);
         }
         let top = self.catch_up.best().and_then(|best| self.highest_missing(best));
         let peers = self.live_peers(ctx);
         while let Some((peer, above, up_to)) = top.and_then(|top| ranges.ask(ctx.instant(), top, &peers)) {
             self.send(ctx, peer, ToMember::FetchRange { above, up_to });
         }
-        if ranges.can_advance() {
+        if self.is_far_behind() {
+            self.catch_up.has_given_up_replay |= !ranges.go_on_replaying(ctx.instant());
+            self.catch_up.ranges = Some(ranges);
+        } else if ranges.can_advance() {
             self.catch_up.ranges = Some(ranges);
         } else if top.is_some() {
             self.catch_up.try_another_peer();
@@ -66,6 +76,10 @@ impl Replica {
         let committee = (certificate.as_ref())
             .filter(|last| !self.epoch_chain.has_lost(last.header.epoch, last.header.height))
             .and_then(|last| self.epoch_chain.committee_at(last.header.epoch));
+        // The peer's blocks may be of a branch that ours has left (rule F6).
+        let is_forked = above == self.blocks.height()
+            && full_blocks.first().is_some_and(|first| !self.blocks.holds(&first.block.header.parent));
+        let newest = self.certified_time();
         let Some(ranges) = self.catch_up.ranges.as_mut().filter(|ranges| ranges.expects(from, above)) else {
             return Ok(());
         };
@@ -73,16 +87,20 @@ impl Replica {
             check_range(above, &full_blocks, &certificate)?;
             ctx.context.verifier.certificate(committee, certificate)
         });
-        if let Some(Ok(certificate)) = &checked {
+        if let Some(Ok(certificate)) = &checked
+            && !is_forked
+        {
             let bytes = full_blocks.iter().map(full_block_bytes).sum();
             ranges.on_arrived(ctx.instant(), above, certificate.clone(), bytes);
             for full_block in full_blocks {
-                self.receive(full_block.block.header.hash(), full_block, Origin::Vouched, from);
+                let header = &full_block.block.header;
+                let origin = if newest.since(header.time) > RECENT { Origin::Old } else { Origin::Vouched };
+                self.receive(header.hash(), full_block, origin, from);
             }
             ctx.rare(self.ring(), RareEvent::FetchedBlocks);
             self.finalize_ranges(ctx);
         } else {
-            ranges.on_failed(from);
+            ranges.on_failed(from, Failure::Denied);
         }
         self.fetch_ranges(ctx);
         checked.transpose().map(drop)

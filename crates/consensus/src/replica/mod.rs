@@ -62,6 +62,7 @@ use self::restart::Restart;
 pub use self::roll_call::SILENCE;
 pub(crate) use self::split::ChildStart;
 use crate::blocks::BlockTree;
+use crate::blocks::block_tree::{RECENT, RECENT_BLOCKS};
 use crate::blocks::orphans::Orphans;
 use crate::ctx::Ctx;
 use crate::fences::Reservations;
@@ -144,7 +145,10 @@ impl Replica {
             epoch: self.pbft.committee().epoch,
             view: self.pbft.view(),
             certified: self.blocks.height(),
-            fit: self.may_vote(ctx) && !self.catch_up.is_copying() && !self.membership.stopping,
+            fit: self.may_vote(ctx)
+                && !self.catch_up.is_copying()
+                && !self.is_replaying()
+                && !self.membership.stopping,
             busy: self.is_busy(ctx.instant()),
             delay_ms: ctx
                 .delay
@@ -229,6 +233,25 @@ impl Replica {
 
     fn holds_the_rings_key(&self, ctx: &Ctx) -> bool {
         ctx.batch_signer.keys.key_in(self.ring()).is_some()
+    }
+
+    /// Whether the blocks that we lack are older than any peer keeps in memory.
+    fn is_far_behind(&self) -> bool {
+        let last = &self.blocks.last().header;
+        self.catch_up.best().is_some_and(|best| {
+            best.header.time.since(last.time) > RECENT
+                && best.header.height.0 > last.height.0 + RECENT_BLOCKS as u64
+        })
+    }
+
+    /// Whether we are fetching such blocks (rule R7).
+    fn is_replaying(&self) -> bool {
+        self.catch_up.ranges.is_some() && self.is_far_behind()
+    }
+
+    /// Whether some server may be catching up with the ring. Just after a start we cannot tell.
+    pub fn has_stragglers(&self, now: Instant) -> bool {
+        !self.restart.is_done() || self.pacemaker.peers().any_straggles(now)
     }
 
     /// The highest height that we know to be certified, whether or not we hold that block.

@@ -219,7 +219,7 @@ impl Replica {
             Activity::Fenced
         } else if !self.wants_a_seat() {
             Activity::Retired
-        } else if self.catch_up.is_copying() {
+        } else if self.catch_up.is_copying() || self.is_replaying() {
             Activity::Copying
         } else if self.may_vote(ctx) {
             Activity::Voting

@@ -48,9 +48,12 @@ impl Replica {
             ToConsensus::Member { message: ToMember::Fetch { header, above }, .. } => {
                 self.read_content(*header, *above)
             }
-            ToConsensus::Member { message: ToMember::FetchRange { above, up_to }, .. } => {
-                self.range(*above, *up_to).0.into_iter().map(read_chunks).collect()
-            }
+            ToConsensus::Member { message: ToMember::FetchRange { above, up_to }, .. } => self
+                .recent_range(*above, *up_to)
+                .into_iter()
+                .flat_map(|run| run.blocks)
+                .map(read_chunks)
+                .collect(),
             _ => Vec::new(),
         }
     }
@@ -92,7 +95,7 @@ impl Replica {
             && let Some(record) = records.get(covered)
         {
             covered += 1;
-            if let ReplicaRecord::Block(block) = record
+            if let Some(block) = record.block()
                 && block.header.height > self.blocks.height()
             {
                 lookups.extend(base.dry_runs(block));

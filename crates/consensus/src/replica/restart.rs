@@ -28,6 +28,7 @@ use super::execute::{pin, saved_inline};
 use super::roll_call::{Roll, RollCall};
 use crate::blocks::BlockId;
 use crate::blocks::block_tree::Held;
+use crate::blocks::orphans::Origin;
 use crate::ctx::Ctx;
 use crate::pbft::VoteState;
 use crate::signer::keyring::Keyring;
@@ -202,7 +203,8 @@ impl Replica {
             prefetched = prefetched.saturating_sub(1);
             // A record that fails here is simply not recovered. What it held is fetched from the other members.
             match record {
-                ReplicaRecord::Block(block) => self.recover_block(ctx, block),
+                ReplicaRecord::Block(block) => self.recover_block(ctx, block, Origin::Vouched),
+                ReplicaRecord::PartialBlock(block) => self.recover_block(ctx, block, Origin::Old),
                 ReplicaRecord::VoteState(vote_state) => logged_state = Some(vote_state),
                 ReplicaRecord::QuorumCert(quorum) => self.recover_quorum_cert(ctx, quorum),
                 ReplicaRecord::EpochChange(epoch_change) => {
@@ -280,27 +282,36 @@ impl Replica {
         }
     }
 
-    /// Executes a logged block again, if we hold its parent and its content is on the disk.
-    fn recover_block(&mut self, ctx: &mut Ctx, block: Arc<Block>) {
+    /// Executes a logged block again, if we hold its parent and the disk has the content that came with it.
+    fn recover_block(&mut self, ctx: &mut Ctx, block: Arc<Block>, origin: Origin) {
         let hash = block.header.hash();
         if block.header.height > self.blocks.height()
             && !self.blocks.holds(&hash)
             && let Some((rules, parent)) =
                 self.rules_for(ctx, &block).zip(self.blocks.executed(&block.header.parent))
             && let Ok(executed) = rules.replay(&parent.header, &parent.state, &block)
-            && saved_inline(&block, &executed).all(|(_, chunk, _)| ctx.context.disk.keeps(&chunk))
+            && (origin == Origin::Old
+                || saved_inline(&block, &executed).all(|(_, chunk, _)| ctx.context.disk.keeps(&chunk)))
         {
             pin(ctx, self.ring(), &self.blocks.last().header, &block, &executed);
             let tip = BlockId { height: block.header.height, hash };
-            self.blocks.hold(hash, Held::new(block, executed, None));
+            let mut held = Held::new(block, executed, None);
+            held.is_partial = origin == Origin::Old;
+            self.blocks.hold(hash, held);
             self.agree(ctx, |pbft, ctx| pbft.on_block_held(ctx, tip));
             self.finalize_known(ctx);
         }
     }
 
     /// Takes in a logged block that the start [could not replay](crate::wal::unreplayed), as if it had been fetched.
-    pub fn replay_late(&mut self, ctx: &mut Ctx, block: Arc<Block>, certificate: Option<Arc<QuorumCert>>) {
-        self.receive_own(block);
+    pub fn replay_late(
+        &mut self,
+        ctx: &mut Ctx,
+        block: Arc<Block>,
+        origin: Origin,
+        certificate: Option<Arc<QuorumCert>>,
+    ) {
+        self.receive_own(block, origin);
         if let Some(certificate) = certificate {
             _ = self.on_unverified_quorum_cert(ctx, certificate);
         }
@@ -318,8 +329,8 @@ impl Replica {
     /// Logs again everything that a checkpoint of the final state does not hold, so that the older records can be
     /// forgotten.
     pub fn log_again(&self, ctx: &mut Ctx) {
-        let mut blocks: Vec<_> = self.blocks.candidates().map(|held| Arc::clone(&held.block)).collect();
-        blocks.sort_by_key(|block| block.header.height);
+        let mut blocks = Vec::from_iter(self.blocks.candidates());
+        blocks.sort_by_key(|held| held.block.header.height);
         self.log_epoch_chain(ctx);
         let locks = self
             .pbft
@@ -338,7 +349,7 @@ impl Replica {
             .joining
             .clone()
             .map(|proven_order| ReplicaRecord::Joining(Box::new(proven_order)));
-        let blocks = blocks.into_iter().map(ReplicaRecord::Block);
+        let blocks = blocks.into_iter().map(ReplicaRecord::of_block);
         for record in joining.into_iter().chain(blocks).chain(locks).chain(evidence) {
             ctx.log(self.ring(), record);
         }
@@ -382,6 +393,7 @@ impl Replica {
     pub(super) fn tick_restart(&mut self, ctx: &mut Ctx) {
         self.send_sync(ctx);
         if matches!(self.restart.stage, Stage::CatchingUp(height) if self.has_caught_up_to(height))
+            && !self.is_replaying()
             && ctx.unchecked.is_empty()
         {
             self.finish_restart(ctx);
@@ -534,7 +546,9 @@ impl Replica {
 
     /// Rule R3: asks the ring for an epoch with our newest key.
     fn ask_for_new_key(&self, ctx: &mut Ctx) {
-        if !self.restart.is_done() || self.catch_up.is_copying() {
+        // Rule R7. We may have signed for content that a replay has left out.
+        let may_lack_content = self.catch_up.has_left_content_out && self.membership.inventory.is_none();
+        if !self.restart.is_done() || self.catch_up.is_copying() || self.is_replaying() || may_lack_content {
             return;
         }
         // A key from the log that an earlier epoch named must not be offered again: it may have come from a backup,

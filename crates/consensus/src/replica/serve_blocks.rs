@@ -1,17 +1,19 @@
-//! Sending blocks to a peer that is catching up: by hash from the newest backwards, or in ranges.
+//! Sending blocks to a peer that is catching up: by hash from the newest backwards, or in ranges. A range
+//! that is no longer in memory is read from the disk.
 
-use std::sync::Arc;
+use std::iter::successors;
+use std::sync::{Arc, OnceLock};
 
-use keel_machine::Disk;
+use keel_machine::{Disk, Lookup, PrefetchClass, Run, kept_runs};
 use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Block, Certificate, Entry, Hash, Height, ServerId, Verified};
+use keel_proof::{Blob, Block, Entry, Hash, Height, ServerId};
 use keel_wire::consensus::{FullBlock, ToMember};
 use keel_wire::{BLOCK_MEMORY, FRAME_BYTES, PUSH_MEMORY};
 
 use super::Replica;
 use crate::blocks::orphans::{bytes_with_content, full_block_bytes, memory_with_content};
 use crate::blocks::ranges::RANGES_AHEAD;
-use crate::ctx::Ctx;
+use crate::ctx::{Ctx, Prefetching};
 
 /// An answer to a fetch stops once it has this many bytes.
 pub(super) const FETCH_BYTES: usize = 2 * 1024 * 1024;
@@ -27,6 +29,9 @@ const MOST_ANSWER_MEMORY: usize = PUSH_MEMORY - (1 << 20);
 
 /// An answer to a fetch that takes this much memory may have had no room for the next block.
 pub(super) const FETCH_MEMORY: usize = MOST_ANSWER_MEMORY - BLOCK_MEMORY;
+
+/// How many of one peer's ranges are read from the disk at once.
+const RANGE_READS: usize = 2;
 
 impl Replica {
     /// Answers a fetch by hash, unless the peer is over its rate.
@@ -67,28 +72,48 @@ impl Replica {
                 self.catch_up.range_requests.push(request);
                 continue;
             }
-            let (blocks, certificate) = self.range(above, up_to);
-            let full_blocks = Vec::from_iter(blocks.iter().map(|block| self.full_block(ctx, block)));
-            self.catch_up.on_served(ctx.instant(), to, full_blocks.iter().map(full_block_bytes).sum());
-            self.send(ctx, to, ToMember::Range { above, full_blocks, certificate });
+            let runs = self.recent_range(above, up_to);
+            if !runs.is_empty() || above >= self.blocks.height() {
+                self.send_range(ctx, to, answer(&*ctx.context.disk, above, runs));
+            } else if !self.read_range(ctx, to, above, up_to) {
+                self.catch_up.range_requests.push(request);
+            }
         }
     }
 
-    /// The blocks that answer a `FetchRange`, and the certificate of the last.
-    pub(super) fn range(&self, above: Height, up_to: Height) -> (Vec<Arc<Block>>, Option<Certificate>) {
-        let (mut blocks, mut bytes, mut last, mut reached) = (Vec::new(), 0, None, above);
-        let mut room = MOST_ANSWER_MEMORY;
-        while reached < up_to
-            && bytes < ANSWER_BYTES
-            && let Some((run, certificate)) = self.blocks.final_run_above(reached, MOST_ANSWER_BYTES - bytes)
-            && let Some(left) = room.checked_sub(run.iter().map(|block| memory_with_content(block)).sum())
-        {
-            room = left;
-            bytes += run.iter().map(|block| bytes_with_content(block)).sum::<usize>();
-            blocks.extend(run);
-            (reached, last) = (certificate.header.height, Some(certificate));
+    /// The runs in memory that answer a `FetchRange`.
+    pub(super) fn recent_range(&self, above: Height, up_to: Height) -> Vec<Run> {
+        let runs = successors(self.blocks.run_above(above), |last| self.blocks.run_above(last.top()));
+        fill_answer(runs, up_to)
+    }
+
+    /// Has another thread read a range from the disk. Returns false if the request must wait.
+    fn read_range(&mut self, ctx: &mut Ctx, to: ServerId, above: Height, up_to: Height) -> bool {
+        let ring = self.ring();
+        let reads = self.catch_up.range_reads.entry(to).or_default();
+        if *reads >= RANGE_READS {
+            return false;
         }
-        (blocks, last.cloned().map(Verified::into_inner))
+        let slot = Arc::new(OnceLock::new());
+        let work = Prefetching::Range { ring, to, answer: Arc::clone(&slot) };
+        let lookup = Lookup::new(move |disk| {
+            slot.get_or_init(|| answer(disk, above, fill_answer(kept_runs(disk, ring, above), up_to)));
+        });
+        let refused = ctx.prefetcher.start_in(PrefetchClass::Bulk, work, ANSWER_BYTES, vec![lookup], ctx.out);
+        *reads += usize::from(refused.is_none());
+        refused.is_none()
+    }
+
+    pub fn on_range_read(&mut self, ctx: &mut Ctx, to: ServerId, answer: Option<ToMember>) {
+        self.catch_up.range_reads.entry(to).and_modify(|reads| *reads = reads.saturating_sub(1));
+        answer.into_iter().for_each(|answer| self.send_range(ctx, to, answer));
+        self.serve_ranges(ctx);
+    }
+
+    fn send_range(&mut self, ctx: &mut Ctx, to: ServerId, answer: ToMember) {
+        let bytes = borsh::object_length(&answer).unwrap_or(0);
+        self.catch_up.on_served(ctx.instant(), to, bytes);
+        self.send(ctx, to, answer);
     }
 
     /// A block with its inline content, read back from the disk. Content that we lack is left empty.
@@ -101,13 +126,51 @@ impl Replica {
     }
 }
 
-/// Reads an entry's inline content, if we keep a chunk with that hash and size.
+/// As many of these runs as fit in an answer, up to the first that reaches this height.
+fn fill_answer(runs: impl Iterator<Item = Run>, up_to: Height) -> Vec<Run> {
+    let mut taken = Vec::new();
+    let (mut bytes, mut memory) = (0, 0);
+    for run in runs {
+        bytes += run.blocks.iter().map(|block| bytes_with_content(block)).sum::<usize>();
+        memory += run.blocks.iter().map(|block| memory_with_content(block)).sum::<usize>();
+        if bytes > MOST_ANSWER_BYTES || memory > MOST_ANSWER_MEMORY {
+            break;
+        }
+        let is_last = run.top() >= up_to || bytes >= ANSWER_BYTES;
+        taken.push(run);
+        if is_last {
+            break;
+        }
+    }
+    taken
+}
+
+/// The answer to a `FetchRange`. Content that we lack is left empty.
+fn answer(disk: &dyn Disk, above: Height, runs: Vec<Run>) -> ToMember {
+    let certificate = runs.last().map(|run| run.certificate.clone());
+    let blocks = Vec::from_iter(runs.into_iter().flat_map(|run| run.blocks));
+    let entries = blocks.iter().flat_map(|block| &block.batch.entries);
+    let chunks = Vec::from_iter(entries.map(|entry| kept_inline(disk, entry)));
+    let mut read = disk.chunks(&Vec::from_iter(chunks.iter().flatten().copied())).into_iter();
+    let mut contents = chunks.iter().map(|chunk| chunk.and_then(|_| read.next()?).unwrap_or_default().into());
+    let with_content = |block: Arc<Block>| FullBlock {
+        contents: contents.by_ref().take(block.batch.entries.len()).collect(),
+        block,
+    };
+    ToMember::Range { above, full_blocks: blocks.into_iter().map(with_content).collect(), certificate }
+}
+
+pub(super) fn read_inline(disk: &dyn Disk, entry: &Entry) -> Option<Blob> {
+    disk.chunk(&kept_inline(disk, entry)?)
+}
+
+/// The chunk of an entry's inline content, if we keep one with that hash and size.
 ///
 /// ⚠ Nobody has checked the content of a refused save, which may claim one byte and name any chunk. A batch's limit
 /// counts the claims, so only a chunk of the claimed size keeps a block within a frame (rule H4).
-pub(super) fn read_inline(disk: &dyn Disk, entry: &Entry) -> Option<Blob> {
+fn kept_inline(disk: &dyn Disk, entry: &Entry) -> Option<ChunkId> {
     let request = &entry.signed.request;
     let content = request.inline_content()?;
     let chunk = ChunkId { project: request.key.project, hash: content.root };
-    disk.size(&chunk).filter(|size| *size == content.size).and_then(|_| disk.chunk(&chunk))
+    disk.size(&chunk).filter(|size| *size == content.size).map(|_| chunk)
 }

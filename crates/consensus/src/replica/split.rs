@@ -19,6 +19,7 @@ use keel_machine::{Action, Pinned, RareEvent, Snapshot, Write};
 use keel_proof::{Block, Epoch, EpochChain, EpochChange, RingId, Time};
 
 use super::Replica;
+use crate::blocks::orphans::Origin;
 use crate::ctx::Ctx;
 
 /// Something that a replica passes to the replica of a child ring.
@@ -41,7 +42,7 @@ impl Replica {
     }
 
     pub fn inherit_blocks(&mut self, blocks: Vec<Arc<Block>>) {
-        blocks.into_iter().for_each(|block| self.receive_own(block));
+        blocks.into_iter().for_each(|block| self.receive_own(block, Origin::Vouched));
     }
 
     /// The first actions of a replica that was just opened or recovered: it logs its epoch chain, and pins its

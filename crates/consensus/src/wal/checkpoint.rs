@@ -6,6 +6,7 @@
 //! 3. Store each ring's final state, even a damaged one.
 //! 4. Once those states are durable, forget the records before the mark.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Snapshot, Ticket, Write};
@@ -32,6 +33,10 @@ const LEAST_UPDATES: u64 = 4_000;
 /// that is done (rule X5). Their nodes are only in memory.
 pub const UNSTORED_UPDATES: u64 = 10 * UPDATES;
 
+/// Rule R7: how long final blocks stay on the disk. While a server is catching up, they stay up to the second time.
+pub const BLOCKS_KEPT_FOR: Duration = Duration::from_secs(3600);
+const BLOCKS_HELD_FOR: Duration = Duration::from_secs(24 * 3600);
+
 pub(crate) struct Checkpoints {
     /// The ticket of the last checkpoint that was asked for.
     last: Ticket,
@@ -54,6 +59,7 @@ pub(crate) struct Checkpoints {
     /// See [`UNSTORED_UPDATES`].
     pub most_unstored: u64,
     pub unreplayed: Unreplayed,
+    pub blocks_kept_for: Duration,
 }
 
 impl Checkpoints {
@@ -72,6 +78,7 @@ impl Checkpoints {
             storing: Vec::new(),
             most_unstored: UNSTORED_UPDATES,
             unreplayed: Unreplayed::default(),
+            blocks_kept_for: BLOCKS_KEPT_FOR,
         }
     }
 
@@ -111,6 +118,17 @@ impl Checkpoints {
         self.storing =
             snapshots.iter().map(|snapshot| (snapshot.ring(), snapshot.certificate.header.time)).collect();
         ctx.out.push(Action::Checkpoint(self.last, snapshots));
+        self.expire_blocks(ctx, replicas);
+    }
+
+    fn expire_blocks(&self, ctx: &mut Ctx, replicas: &Replicas) {
+        let mut times = BTreeMap::new();
+        for replica in replicas.iter().filter(|replica| replica.blocks().certificate().is_some()) {
+            let age =
+                if replica.has_stragglers(ctx.instant()) { BLOCKS_HELD_FOR } else { self.blocks_kept_for };
+            times.insert(replica.ring(), ctx.now.time - age..=replica.blocks().last().header.time);
+        }
+        ctx.out.push(Action::Write(Write::KeepRuns(times)));
     }
 
     /// Stores the first states of new child rings. This must come before any later checkpoint of a parent ring, and

@@ -10,6 +10,7 @@ use keel_proof::{
     VotingKeys, encode,
 };
 
+use crate::blocks::block_tree::Held;
 use crate::fences::Fences;
 use crate::pbft::{self, VoteState};
 use crate::signer::keyring::Seeds;
@@ -42,6 +43,8 @@ pub(crate) enum ReplicaRecord {
     InTouch(InTouch),
     /// The votes for the header of a reservation that the member has taken.
     ReservedVotes(Arc<QuorumCert>),
+    /// A certified block that the member has replayed without some of its content (rule R7).
+    PartialBlock(Arc<Block>),
 }
 
 /// The member had finished rule R1 in this ring, when its log had this [`keel_machine::Provenance`].
@@ -52,6 +55,20 @@ pub(crate) struct InTouch {
     pub streak: Option<u64>,
     /// The height of its final header.
     pub height: Height,
+}
+
+impl ReplicaRecord {
+    pub fn of_block(held: &Held) -> Self {
+        let block = Arc::clone(&held.block);
+        if held.is_partial { Self::PartialBlock(block) } else { Self::Block(block) }
+    }
+
+    pub fn block(&self) -> Option<&Arc<Block>> {
+        match self {
+            Self::Block(block) | Self::PartialBlock(block) => Some(block),
+            _ => None,
+        }
+    }
 }
 
 impl From<pbft::Record> for ReplicaRecord {
@@ -173,7 +190,7 @@ mod tests {
             let kind = match &record {
                 Record::Key(_) | Record::Fences(_) => "of no ring",
                 Record::Replica(ring, _) if *ring != RingId(9) => "of another ring",
-                Record::Replica(_, ReplicaRecord::Block(_)) => "block",
+                Record::Replica(_, ReplicaRecord::Block(_) | ReplicaRecord::PartialBlock(_)) => "block",
                 Record::Replica(_, ReplicaRecord::VoteState(_)) => "vote state",
                 Record::Replica(_, ReplicaRecord::QuorumCert(_)) => "quorum",
                 Record::Replica(_, ReplicaRecord::EpochChange(_)) => "epoch change",
@@ -196,6 +213,7 @@ mod tests {
             ("reservation", 102),
             ("in touch", 20),
             ("reservation", 232),
+            ("block", 231),
         ];
         assert_eq!(Vec::from_iter(kinds), pinned);
     }

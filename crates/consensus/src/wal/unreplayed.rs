@@ -11,6 +11,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Block, Hash, Height, Phase, QuorumCert, RingId};
 
 use super::record::ReplicaRecord;
+use crate::blocks::orphans::Origin;
 use crate::ctx::Ctx;
 use crate::replicas::Replicas;
 
@@ -22,6 +23,7 @@ pub(crate) struct Unreplayed(BTreeMap<RingId, BTreeMap<(Height, Hash), Logged>>)
 
 struct Logged {
     block: Arc<Block>,
+    is_partial: bool,
     certificate: Option<Arc<QuorumCert>>,
 }
 
@@ -47,9 +49,11 @@ impl Unreplayed {
     pub fn try_again(&mut self, ctx: &mut Ctx, replicas: &mut Replicas) {
         self.drop_replaced(replicas);
         for (ring, blocks) in &self.0 {
-            for Logged { block, certificate } in blocks.values() {
-                replicas
-                    .visit(*ring, |replica| replica.replay_late(ctx, Arc::clone(block), certificate.clone()));
+            for Logged { block, is_partial, certificate } in blocks.values() {
+                let origin = if *is_partial { Origin::Old } else { Origin::Vouched };
+                replicas.visit(*ring, |replica| {
+                    replica.replay_late(ctx, Arc::clone(block), origin, certificate.clone())
+                });
             }
         }
     }
@@ -72,8 +76,11 @@ impl Unreplayed {
     }
 
     pub fn log_again(&self, ctx: &mut Ctx, ring: RingId) {
-        for Logged { block, certificate } in self.0.get(&ring).into_iter().flat_map(BTreeMap::values) {
-            ctx.log(ring, ReplicaRecord::Block(Arc::clone(block)));
+        for Logged { block, is_partial, certificate } in
+            self.0.get(&ring).into_iter().flat_map(BTreeMap::values)
+        {
+            let record = if *is_partial { ReplicaRecord::PartialBlock } else { ReplicaRecord::Block };
+            ctx.log(ring, record(Arc::clone(block)));
             certificate.iter().for_each(|it| ctx.log(ring, ReplicaRecord::QuorumCert(Arc::clone(it))));
         }
     }
@@ -87,10 +94,11 @@ fn blocks_in(log: &[ReplicaRecord]) -> BTreeMap<(Height, Hash), Logged> {
         _ => None,
     }));
     let logged = |record: &ReplicaRecord| {
-        let ReplicaRecord::Block(block) = record else { return None };
+        let block = record.block()?;
         let hash = block.header.hash();
+        let is_partial = matches!(record, ReplicaRecord::PartialBlock(_));
         let certificate = certificates.get(&hash).copied().cloned();
-        Some(((block.header.height, hash), Logged { block: Arc::clone(block), certificate }))
+        Some(((block.header.height, hash), Logged { block: Arc::clone(block), is_partial, certificate }))
     };
     log.iter().filter_map(logged).collect()
 }

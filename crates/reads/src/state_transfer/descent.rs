@@ -57,7 +57,7 @@ pub struct Descent {
     open: BTreeMap<Hash, Open>,
     /// The finished nodes that are yet to be written, children before parents.
     unwritten: Vec<(Hash, Blob)>,
-    root_serial: Option<u64>,
+    has_root: bool,
     timing: Option<Timing>,
     /// Whether we ask for nothing more, so as to go on with another source. Its answers would otherwise queue behind
     /// this one's on a slow link.
@@ -111,15 +111,15 @@ impl Descent {
             fetches,
             open,
             unwritten,
-            root_serial: None,
+            has_root: false,
             timing: None,
             is_leaving: false,
         }
     }
 
-    /// The root's serial number, once every node has been written.
-    pub fn finished(&self) -> Option<u64> {
-        self.root_serial.filter(|_| self.open.is_empty() && self.unwritten.is_empty())
+    /// Whether every node has been written.
+    pub fn is_finished(&self) -> bool {
+        self.has_root && self.open.is_empty() && self.unwritten.is_empty()
     }
 
     pub fn unwritten_bytes(&self) -> u64 {
@@ -236,9 +236,7 @@ impl Descent {
         let children = place.check(node)?;
         let below = |(child, place), edge| (child, Visit { parent: Some(node.hash()), place, edge });
         let (hash, before) = (node.hash(), self.wanted.len());
-        if parent.is_none() {
-            self.root_serial = Some(node.serial());
-        }
+        self.has_root = true;
         // ⚠ This node of the base was only in our memory, so the base's content may not be durable either.
         if let Some(base) = self.base.as_mut().filter(|base| !stored && node.serial() <= base.serial) {
             *base = Base { serial: node.serial().saturating_sub(1) };

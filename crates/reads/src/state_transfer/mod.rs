@@ -1,13 +1,13 @@
 //! State transfer: copying a certified state from a peer, for a server that is empty or too far behind. A secondary
 //! copies only the map. A member copies all the content too.
 //!
-//! In each round we ask the sources to pin their newest state, pick one of those offers, and fetch the nodes that
-//! we lack. A long round is followed by another, which fetches only what changed meanwhile. The final state is then
-//! recent enough to continue from by blocks. A slow or lying source is dropped, and the verified nodes that it sent
-//! are kept. A source that is in time and yet sluggish is compared with the others, since our link may be to blame.
+//! We ask the sources to pin their newest state, pick one of those offers, and fetch the nodes that we lack. The blocks
+//! that the ring certifies meanwhile are replayed afterwards (rule R7). A slow or lying source is dropped, and the verified
+//! nodes that it sent are kept. A source that is in time and yet sluggish is compared with the others, since our link may
+//! be to blame.
 //!
-//! A member lists the content to its chunks part in a second pass over the nodes, on its own disk. Fetching that may take hours, and a source
-//! keeps an old state's nodes for only minutes.
+//! A member lists the content to its chunks part in a second pass over the nodes, on its own disk. Fetching that may take
+//! hours, for which no source should have to keep an old state's nodes.
 
 mod descent;
 mod refill;
@@ -35,11 +35,7 @@ pub use supply::Supply;
 /// answered.
 const OFFERS: Duration = Duration::from_millis(1500);
 const RECENT: Duration = Duration::from_secs(2);
-/// A round that takes longer than `LONG_ROUND` is followed by another, up to `ROUNDS` in all, for as long as each is
-/// shorter than the last. Over a slow path even a round with little to fetch is long, and another would be no fresher.
-const LONG_ROUND: Duration = Duration::from_secs(2);
-const ROUNDS: u32 = 6;
-/// An urgent transfer waits only this long for the content of a round, which is enough for a short absence.
+/// An urgent transfer waits only this long for the content, which is enough for a short absence.
 const URGENT_REFILL: Duration = Duration::from_secs(1);
 /// How often a transfer that has no room on the disk looks again.
 const ROOM_EVERY: Duration = Duration::from_secs(1);
@@ -65,13 +61,12 @@ pub struct Transfer {
     pub is_urgent: bool,
     /// Fetches the content. Only a member has it.
     refill: Option<Refill>,
-    /// Once this round has all its nodes, and is fetching their content: the root's serial number, and since when.
-    refilling: Option<(u64, Instant)>,
-    rounds: u32,
-    /// How long the last finished round took.
-    last_round: Duration,
+    /// Since when the state has had all its nodes, and its content is being fetched.
+    refilling: Option<Instant>,
+    nodes_fetched: u64,
     began: Instant,
-    round_began: Instant,
+    /// When the sources were last asked for offers.
+    asked: Instant,
     stage: Stage,
 }
 
@@ -123,16 +118,16 @@ impl Transfer {
             is_urgent: false,
             refill: None,
             refilling: None,
-            rounds: 0,
-            last_round: Duration::MAX,
+            nodes_fetched: 0,
             began,
-            round_began: began,
+            asked: began,
             stage,
         }
     }
 
+    /// Each node counts as a byte, which shows that the copy moves, and hardly adds to the size of its content.
     pub fn progress(&self, now: Instant) -> Copying {
-        let bytes = self.refill.as_ref().map_or(0, Refill::bytes_kept);
+        let bytes = self.refill.as_ref().map_or(0, Refill::bytes_kept).saturating_add(self.nodes_fetched);
         Copying { bytes, millis: now.since(self.began).as_millis() as u64 }
     }
 
@@ -195,8 +190,8 @@ impl Transfer {
         }
     }
 
-    fn begin_round(&mut self, ctx: &mut Ctx) {
-        (self.round_began, self.refilling) = (ctx.now.instant, None);
+    fn choose_again(&mut self, ctx: &mut Ctx) {
+        (self.asked, self.refilling) = (ctx.now.instant, None);
         self.stage = ask_for_offers(ctx, &self.quick_sources(), &self.epoch_chain);
     }
 
@@ -225,7 +220,7 @@ impl Transfer {
         if self.sources.is_empty() {
             self.stage = Stage::Failed(offence);
         } else if matches!(self.stage, Stage::Fetching(..)) {
-            self.begin_round(ctx);
+            self.choose_again(ctx);
         }
     }
 
@@ -234,7 +229,7 @@ impl Transfer {
         let Some(at) = silent.iter().position(|source| *source == from) else { return };
         if skips_epochs(&self.epoch_chain, &tip) {
             return match take_page(&ctx.topology.context, &mut self.epoch_chain, &tip) {
-                Ok(true) => self.begin_round(ctx),
+                Ok(true) => self.choose_again(ctx),
                 Ok(false) => {}
                 Err(why) => self.catch(ctx, from, why),
             };
@@ -282,6 +277,7 @@ impl Transfer {
         if nodes.is_empty() {
             return self.drop_source(ctx, from, Offence::Slow);
         }
+        self.nodes_fetched += nodes.len() as u64;
         let received = descent.receive(nodes, self.refill.as_mut().filter(|_| self.refilling.is_some()));
         self.base = descent.base;
         if let Err(why) = received {
@@ -295,7 +291,7 @@ impl Transfer {
 
     pub fn deadline(&self) -> Option<Instant> {
         match &self.stage {
-            Stage::Choosing { .. } => Some(self.round_began + OFFERS),
+            Stage::Choosing { .. } => Some(self.asked + OFFERS),
             Stage::Fetching(_, descent) => {
                 let cut_short = self.cut_short_at().into_iter();
                 cut_short
@@ -317,7 +313,7 @@ impl Transfer {
             } else if descent.is_late(ctx) {
                 self.drop_source(ctx, source, Offence::Slow);
             } else if descent.has_left() {
-                self.begin_round(ctx);
+                self.choose_again(ctx);
             } else if let Some(delay) = descent.take_delay(ctx) {
                 self.compare(source, delay);
             }
@@ -329,10 +325,10 @@ impl Transfer {
         if let Some(refill) = &mut self.refill {
             refill.poll(ctx, &self.epoch_chain);
         }
-        self.end_round(ctx);
+        self.finish(ctx);
     }
 
-    /// Rule X3: stops fetching nodes before the disk is full, which would stop the server, and begins another round once
+    /// Rule X3: stops fetching nodes before the disk is full, which would stop the server, and chooses a source again once
     /// there is room. The nodes that were written are kept.
     fn wait_for_room(&mut self, ctx: &mut Ctx) {
         let (is_waiting, unwritten) = match &self.stage {
@@ -353,7 +349,7 @@ impl Transfer {
             }
             self.stage = Stage::WaitingForRoom { next_look: ctx.after(ROOM_EVERY), unwritten };
         } else if is_waiting {
-            self.begin_round(ctx);
+            self.choose_again(ctx);
         }
     }
 
@@ -362,14 +358,14 @@ impl Transfer {
         let Stage::Choosing { asked, silent, best } = &mut self.stage else { return };
         let recent =
             best.as_ref().is_some_and(|(_, best)| ctx.now.time.since(best.certificate.header.time) < RECENT);
-        if !recent && !silent.is_empty() && !ctx.passed(self.round_began + OFFERS) {
+        if !recent && !silent.is_empty() && !ctx.passed(self.asked + OFFERS) {
             return;
         }
         let best = best.take();
         if best.is_none() && self.sources.iter().any(|source| !asked.contains(source)) {
             // A sluggish source is better than none.
             self.delays.extend(asked.iter().map(|source| (*source, Duration::MAX)));
-            return self.begin_round(ctx);
+            return self.choose_again(ctx);
         }
         self.stage = match best.or(self.own.take().map(|own| (ctx.topology.context.me, own))) {
             Some((source, snapshot)) => {
@@ -399,27 +395,23 @@ impl Transfer {
     }
 
     fn cut_short_at(&self) -> Option<Instant> {
-        self.refilling.filter(|_| self.is_urgent).map(|(_, since)| since + URGENT_REFILL)
+        self.refilling.filter(|_| self.is_urgent).map(|since| since + URGENT_REFILL)
     }
 
-    fn end_round(&mut self, ctx: &mut Ctx) {
+    /// Goes on from the nodes to the content, and from that to the checkpoint.
+    fn finish(&mut self, ctx: &mut Ctx) {
         let is_cut_short = self.cut_short_at().is_some_and(|at| ctx.passed(at));
         let Stage::Fetching(snapshot, descent) = &mut self.stage else { return };
-        let Some(serial) = self.refilling.map(|(serial, _)| serial).or(descent.finished()) else { return };
-        match self.refill.as_ref().filter(|_| !is_cut_short) {
+        if !descent.is_finished() && !is_cut_short {
+            return;
+        }
+        match &self.refill {
             Some(_) if self.refilling.is_none() => {
                 *descent = Descent::new(descent.source, snapshot.certificate.header.root, self.base);
-                return self.refilling = Some((serial, ctx.now.instant));
+                self.refilling = Some(ctx.now.instant);
             }
-            Some(refill) if descent.finished().is_none() || !refill.is_done() => return,
-            _ => (self.base, self.rounds) = (Some(Base { serial }), self.rounds + 1),
-        }
-        let took = ctx.now.instant.since(self.round_began);
-        let before = std::mem::replace(&mut self.last_round, took);
-        if self.rounds < ROUNDS && (LONG_ROUND..before).contains(&took) {
-            self.begin_round(ctx);
-        } else {
-            self.stage = Stage::Ready { snapshot: snapshot.clone(), is_announced: false };
+            Some(refill) if !refill.is_done() && !is_cut_short => {}
+            _ => self.stage = Stage::Ready { snapshot: snapshot.clone(), is_announced: false },
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::Instant;
+use keel_machine::{Action, Instant, Write};
 use keel_proof::map::NodeSource;
 use keel_proof::state::State;
 use keel_proof::{Epoch, Hash, ServerId};
@@ -65,6 +65,9 @@ impl Supply {
     }
 
     pub fn on_fetch_nodes(&mut self, ctx: &mut Ctx, from: ServerId, root: Hash, hashes: Vec<Hash>) {
+        if ctx.topology.is_primary(from) {
+            ctx.out.push(Action::Write(Write::HoldNodes(ctx.ring)));
+        }
         let pins_it =
             |copier: &&mut Copier| copier.pinned.as_ref().is_some_and(|pinned| pinned.state.root() == root);
         match self.copier(ctx, from).filter(pins_it) {

@@ -208,7 +208,7 @@ fn a_liar_whose_turn_comes_after_the_sluggish_sources_cannot_end_a_copy() {
 }
 
 #[test]
-fn a_copy_survives_a_source_that_lies_and_one_that_stalls_and_still_ends_recent() {
+fn a_copy_survives_a_source_that_lies_and_one_that_stalls() {
     let mut world = with_files();
     world.wipe(MEMBER);
     world.meddler = Box::new(|from, _, message| {
@@ -222,8 +222,7 @@ fn a_copy_survives_a_source_that_lies_and_one_that_stalls_and_still_ends_recent(
         }
         Some(ms(0))
     });
-    let copied = copy(&mut world, false);
-    assert!(world.now().time.since(copied.certificate.header.time) < ms(3000));
+    copy(&mut world, false);
     assert_eq!(world.blamed(), [ServerId(0)].into());
 }
 

@@ -57,7 +57,7 @@ impl MemoryDisk {
                 }
             }
             Write::BeginCopy(epoch_chain) => _ = self.copied.lock().unwrap().insert(epoch_chain.ring()),
-            Write::Pin(..) | Write::Adopt(_) | Write::SetAside(_) => {}
+            Write::Pin(..) | Write::Adopt(_) | Write::HoldNodes(_) | Write::SetAside(_) => {}
             other => panic!("the tree has no business with {other:?}"),
         }
     }

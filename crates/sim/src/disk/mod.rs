@@ -10,7 +10,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use keel_machine::{
-    Disk, Fallback, Kept, Lease, Leases, Lookup, Provenance, Recovered, Snapshot, Space, Write,
+    Disk, Fallback, Kept, Lease, Leases, Lookup, Provenance, Recovered, Run, Snapshot, Space, Write,
 };
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MissingNode, Node, NodeSource};
@@ -26,6 +26,7 @@ use crate::SeededRng;
 /// Small, so that every run fills and reuses segments, and evicts from the cache.
 const SEGMENT_BYTES: u64 = 64 * 1024;
 const CACHED_CHUNKS: usize = 24;
+const RUNS_A_READ: usize = 20;
 
 /// What a fault destroys on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +70,8 @@ struct Contents {
     /// The versions that were set aside, each with its content if that was one chunk on this disk.
     set_aside: BTreeMap<(Key, VersionNumber), Option<Blob>>,
     fallbacks: BTreeMap<Hash, Fallback>,
+    /// By the height just below each.
+    runs: BTreeMap<(RingId, Height), Run>,
     /// For [`Provenance`]: how often the machine has lost its memory or the log a record, and whether that memory shows
     /// a loss.
     streak: u64,
@@ -216,6 +219,15 @@ impl SimulatedDisk {
                 _ = contents.fallbacks.insert(fallback.id(), (**fallback).clone())
             }
             Write::DropFallback(id) => _ = contents.fallbacks.remove(id),
+            Write::Run(ring, run) => {
+                let later = (*ring, run.above())..=(*ring, Height(u64::MAX));
+                contents.runs.extract_if(later, |_, _| true).for_each(drop);
+                contents.runs.insert((*ring, run.above()), run.clone());
+            }
+            Write::KeepRuns(times) => contents.runs.retain(|(ring, _), run| {
+                times.get(ring).is_some_and(|times| times.contains(&run.certificate.header.time))
+            }),
+            Write::HoldNodes(_) => {}
             Write::Scrubbed(note) => contents.scrubbed = Some(note.clone()),
             Write::Abandon(ring) => {
                 contents.nodes.retain(|(of, _), _| of != ring);
@@ -335,6 +347,9 @@ impl SimulatedDisk {
         let contents = &mut *self.contents.lock();
         contents.streak += u64::from(power_cut);
         contents.cache.clear();
+        if power_cut && lost == 100 {
+            contents.runs.clear();
+        }
         contents.chunks.retain(|_, chunk| {
             chunk.lease = chunk.synced_lease;
             chunk.synced = chunk.synced || !rng.percent(lost);
@@ -474,6 +489,15 @@ impl Disk for SimulatedDisk {
     fn fallbacks_after(&self, after: Option<Hash>, limit: usize) -> Option<Vec<Fallback>> {
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         Some(self.contents.lock().fallbacks.range(range).take(limit).map(|(_, it)| it.clone()).collect())
+    }
+
+    fn runs_above(&self, ring: RingId, mut above: Height) -> Vec<Run> {
+        let contents = self.contents.lock();
+        let next = || {
+            let (_, run) = contents.runs.range((ring, Height(0))..=(ring, above)).next_back()?;
+            run.clone().after(above).inspect(|run| above = run.top())
+        };
+        std::iter::from_fn(next).take(RUNS_A_READ).collect()
     }
 
     fn scrubbed(&self) -> Option<Blob> {

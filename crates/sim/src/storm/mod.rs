@@ -54,9 +54,11 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
         let offload_weight = if seed % 4 == 1 { 0 } else { keel_consensus::OFFLOAD_WEIGHT };
         // No storm's chain fills the real room for orphans, so a fifth of storms have little.
         let orphan_bytes = if seed % 5 == 2 { 32 * 1024 } else { keel_consensus::ORPHAN_BYTES };
+        // No storm outlasts the blocks that members keep, so in most of them a short absence calls for a copy.
+        let blocks_kept_for = if seed % 7 < 3 { keel_consensus::BLOCKS_KEPT_FOR } else { Duration::ZERO };
         let mut sim = Sim::new(
             rng.within(0..u64::MAX),
-            Shape { cold_disks, offload_weight, orphan_bytes, ..shape(faults, &mut rng) },
+            Shape { blocks_kept_for, cold_disks, offload_weight, orphan_bytes, ..shape(faults, &mut rng) },
             detail,
         );
         maybe_limit_history(&mut sim, &mut SeededRng::new(!seed));

@@ -95,6 +95,7 @@ impl Process {
             let consensus = Consensus::new(context.clone(), &recovered, now)
                 .offloading_from(shape.offload_weight)
                 .keeping_orphans(shape.orphan_bytes)
+                .keeping_blocks_for(shape.blocks_kept_for)
                 .keeping_unstored(shape.unstored_updates);
             machines.push((Part::Consensus, Box::new(consensus)));
             let chunk_server =

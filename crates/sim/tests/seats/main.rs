@@ -11,6 +11,7 @@ mod fetches;
 mod full_disks;
 mod lapses;
 mod leavers;
+mod long_absences;
 mod lost_moves;
 mod lost_votes;
 mod moves;

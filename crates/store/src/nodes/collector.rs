@@ -33,6 +33,7 @@ const LIVE_PERCENT: u64 = 40;
 
 /// A retired segment is kept for at least this many later checkpoints of its ring. It is also kept for the
 /// configured grace period, unless the retired segments exceed both a quarter of the archive and [`GRACE_BYTES`].
+/// While a member copies the ring, it is kept until they exceed twice the archive.
 const GRACE_CHECKPOINTS: u64 = 2;
 const GRACE_BYTES: u64 = 128 << 20;
 
@@ -147,6 +148,9 @@ impl Progress {
         }
         if self.victims.is_empty() {
             self.live = Vec::new();
+        }
+        if nodes.is_held(ring) && archive.retired_bytes() <= (2 * archive.bytes()).max(GRACE_BYTES) {
+            return Ok(());
         }
         let is_spent = |(_, since, checkpoint): &mut (_, Instant, u64)| {
             let is_crowded = archive.retired_bytes() > (archive.bytes() / 4).max(GRACE_BYTES);

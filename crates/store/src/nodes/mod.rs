@@ -49,6 +49,9 @@ const PLACES_ONE_IN: u64 = 6;
 const PAUSE_PER_READ: u32 = 10;
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 
+/// How long a [hold](Nodes::hold) lasts.
+const HOLD: Duration = Duration::from_secs(30);
+
 /// A node's key. If two rings have a node in common, each stores its own copy.
 type Name = (RingId, Hash);
 
@@ -76,6 +79,8 @@ pub struct Nodes {
     /// For each ring that has had a recovery, the epoch chain of its latest state transfer. The chain tells whether
     /// the recovery has dropped the state of a checkpoint.
     copied: Mutex<HashMap<RingId, EpochChain>>,
+    /// When each ring was last [held](Self::hold).
+    held: Mutex<HashMap<RingId, Instant>>,
     stop: Stop,
     /// See [`Steps`].
     pub collecting: Arc<()>,
@@ -146,6 +151,7 @@ impl Nodes {
             left,
             deleting,
             copied,
+            held: Mutex::default(),
             stop,
             collecting: Arc::default(),
         };
@@ -320,6 +326,16 @@ impl Nodes {
         if epoch_chain.since(Epoch(0)).iter().any(|change| change.recovery_order().is_some()) {
             self.copied.lock().insert(epoch_chain.ring(), epoch_chain.clone());
         }
+    }
+
+    /// See [`keel_machine::Write::HoldNodes`].
+    pub fn hold(&self, ring: RingId) {
+        self.held.lock().insert(ring, Instant::now());
+    }
+
+    fn is_held(&self, ring: RingId) -> bool {
+        self.held.lock().get(&ring).is_some_and(|at| at.elapsed() < HOLD)
+            && !device::nearly_full(&self.folder)
     }
 
     /// Deletes segments that the state at `header` does not need. Does nothing if a state transfer has shown that a

@@ -278,7 +278,7 @@ pub fn report() -> Report {
         epoch_changes: epoch_changes(),
         seats: vec![seat],
         next: Some(keel_wire::admin::Cursor::Seat(RING)),
-        doubts: vec![Doubt { server: SERVER, failed: 1, evasive: true }],
+        doubts: vec![Doubt { server: SERVER, failed: 1, evasive: Some(RingId(1)) }],
     }
 }
 

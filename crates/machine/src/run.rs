@@ -1,0 +1,34 @@
+//! Final blocks, as a member keeps them on its disk for those that are behind (rule R7).
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::{Block, Certificate, Height};
+
+/// The blocks that one certificate made final, oldest first. They name their content, and do not have it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Run {
+    pub blocks: Vec<Arc<Block>>,
+    /// That of the last block.
+    pub certificate: Certificate,
+}
+
+impl Run {
+    /// The height just below the first block.
+    pub fn above(&self) -> Height {
+        Height(self.top().0.saturating_sub(self.blocks.len() as u64))
+    }
+
+    pub fn top(&self) -> Height {
+        self.certificate.header.height
+    }
+
+    /// The part of the run that follows this height. `None` unless it has the very next block.
+    pub fn after(mut self, height: Height) -> Option<Self> {
+        if !(self.above()..self.top()).contains(&height) {
+            return None;
+        }
+        self.blocks.drain(..(height.0 - self.above().0) as usize);
+        Some(self)
+    }
+}

@@ -1,0 +1,222 @@
+//! Rule R7: a member catches up by replaying blocks from the others' disks, and copies a state at most once.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keel_machine::RareEvent;
+use keel_proof::{Blob, Condition, Hash, Op, ServerId, Setting, VersionNumber};
+use keel_sim::{Ask, Detail, Node, Shape, Sim};
+use keel_wire::Message;
+use keel_wire::chunks::{ToChunks, Transfer};
+use keel_wire::consensus::{ToConsensus, ToMember};
+
+use crate::{LARGE, RING, audit, between_members, keep_saving, save, saved, secs, servers};
+
+const AWAY: ServerId = ServerId(3);
+
+/// It has no secondary, so every copy is a member's.
+fn keeping_blocks_for(faults: usize, blocks_kept_for: Duration) -> Sim {
+    let shape = Shape { blocks_kept_for, secondaries: Vec::new(), ..Shape::tolerating(faults) };
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    save(&mut sim, 0, 100);
+    sim.run_for(secs(12));
+    sim
+}
+
+fn count(sim: &Sim, event: RareEvent) -> u64 {
+    sim.rare.get(&event).copied().unwrap_or(0)
+}
+
+fn save_for(sim: &mut Sim, sizes: &[usize], time: Duration) {
+    let until = sim.now() + time;
+    keep_saving(sim, sizes, |sim| sim.now() >= until);
+}
+
+fn save_until_it_votes(sim: &mut Sim) {
+    let began = sim.now();
+    keep_saving(sim, &[100], |sim| sim.has_voted_since(AWAY, began));
+    assert!(sim.now() - began < secs(20), "it voted after {:?}", sim.now() - began);
+}
+
+fn drop_history(sim: &mut Sim) {
+    let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(vec![Setting::KeepVersions(Some(0))])));
+    saved(sim, call);
+}
+
+fn save_as(sim: &mut Sim, name: &str, bytes: &[u8]) {
+    let call = sim.ask(1, Ask::Save(sim.file(name), Blob::from(bytes.to_vec()), Condition::Always));
+    saved(sim, call);
+}
+
+fn is_content(message: &Message) -> bool {
+    matches!(message, Message::Chunks(ToChunks::Member { message: Transfer::Here(_) | Transfer::Lack, .. }))
+}
+
+#[test]
+fn a_member_that_was_down_or_paused_replays_what_it_missed_even_from_peers_that_have_restarted() {
+    for (faults, is_paused) in [(1, false), (1, true), (2, false)] {
+        let mut sim = keeping_blocks_for(faults, secs(3600));
+        if is_paused {
+            sim.isolate(&[Node::Server(AWAY)]);
+        } else {
+            sim.kill(AWAY);
+        }
+        save_for(&mut sim, &[100, 60_000, 100, LARGE], secs(60));
+        for server in servers(0..3) {
+            sim.kill(server);
+            sim.start(server);
+            save(&mut sim, 0, 100);
+        }
+        sim.reconnect();
+        sim.start(AWAY);
+        save_until_it_votes(&mut sim);
+        assert!(count(&sim, RareEvent::ReplayedBlocks) > 0);
+        assert_eq!(count(&sim, RareEvent::CopiedState), 0);
+        let latest = save(&mut sim, 0, 100);
+        audit(&mut sim, latest);
+    }
+}
+
+#[test]
+fn a_member_that_was_away_for_longer_than_blocks_are_kept_copies_once() {
+    let mut sim = keeping_blocks_for(1, secs(30));
+    sim.kill(AWAY);
+    save_for(&mut sim, &[100], secs(60));
+    sim.start(AWAY);
+    save_until_it_votes(&mut sim);
+    assert!(sim.run_until(secs(10), |sim| sim.holds_all(AWAY)));
+    assert!((1..=2).contains(&count(&sim, RareEvent::CopiedState)), "each of two rings is copied once");
+}
+
+#[test]
+fn the_blocks_stay_for_a_copy_that_takes_longer_than_they_are_kept() {
+    let mut sim = keeping_blocks_for(1, secs(20));
+    save_for(&mut sim, &[100], secs(20));
+    sim.wipe(AWAY);
+    sim.lose(|_, to, message| to == Node::Server(AWAY) && is_content(message));
+    sim.start(AWAY);
+    save_for(&mut sim, &[100], secs(80));
+    let copies = count(&sim, RareEvent::CopiedState);
+    assert!(count(&sim, RareEvent::CaughtUpByCopy) < copies, "the copy is held up");
+    sim.reconnect();
+    save_until_it_votes(&mut sim);
+    assert_eq!(count(&sim, RareEvent::CopiedState), copies);
+    let latest = save(&mut sim, 0, 100);
+    audit(&mut sim, latest);
+}
+
+/// The member then signs for a save, and must find it again in its own log, behind the blocks without content.
+#[test]
+fn a_replay_goes_on_past_content_that_has_expired_and_so_does_a_restart() {
+    let mut sim = keeping_blocks_for(1, secs(3600));
+    drop_history(&mut sim);
+    sim.kill(AWAY);
+    save_as(&mut sim, "file", b"expired");
+    save_as(&mut sim, "file", b"replaced");
+    sim.run_for(secs(70));
+    assert!(!sim.holds(ServerId(0), sim.projects[0], Hash::of_bytes(b"expired")));
+    sim.start(AWAY);
+    sim.stall_checkpoints(AWAY, secs(60));
+    save_until_it_votes(&mut sim);
+    assert_eq!(count(&sim, RareEvent::CopiedState), 0);
+
+    sim.cut_power(ServerId(2));
+    save_as(&mut sim, "last", b"signed");
+    let height = sim.final_position(ServerId(0), RING).height;
+    sim.run_for(secs(2));
+    sim.kill(AWAY);
+    sim.lose(|_, to, message| {
+        let has_blocks =
+            matches!(between_members(message), Some(ToMember::Range { .. } | ToMember::Fetched { .. }));
+        to == Node::Server(AWAY) && (has_blocks || matches!(message, Message::Reads(_)))
+    });
+    sim.start(AWAY);
+    sim.start(ServerId(2));
+    let began = sim.now();
+    assert!(sim.run_until(secs(4), |sim| sim.has_voted_since(AWAY, began)
+        && sim.final_position(AWAY, RING).height >= height));
+    assert_eq!(sim.check(), Ok(()));
+}
+
+/// Runs the cluster while every range reaches [`AWAY`] without its content.
+fn strip_ranges(sim: &mut Sim, time: Duration) {
+    let caught = Rc::new(RefCell::new(Vec::new()));
+    let queue = Rc::clone(&caught);
+    sim.lose(move |from, to, message| {
+        let mut message = message.clone();
+        let Message::Consensus(ToConsensus::Member { message: ToMember::Range { full_blocks, .. }, .. }) =
+            &mut message
+        else {
+            return to == Node::Server(AWAY) && is_content(&message);
+        };
+        let mut contents =
+            full_blocks.iter_mut().flat_map(|it| &mut it.contents).filter(|it| !it.is_empty()).peekable();
+        let has_content = contents.peek().is_some();
+        contents.for_each(|content| *content = Default::default());
+        queue.borrow_mut().extend(has_content.then_some((from, message)));
+        has_content
+    });
+    let until = sim.now() + time;
+    while sim.now() < until {
+        sim.run_for(Duration::from_millis(10));
+        for (from, message) in caught.take() {
+            let Node::Server(from) = from else { continue };
+            sim.forge(from, Node::Server(AWAY), message);
+        }
+    }
+}
+
+#[test]
+fn a_member_with_an_old_disk_looks_for_what_a_replay_left_out_before_it_votes() {
+    let mut sim = keeping_blocks_for(1, secs(3600));
+    let backup = sim.back_up(AWAY);
+    save_as(&mut sim, "other", b"signed for");
+    sim.run_for(secs(80));
+    sim.roll_back(&backup);
+    sim.start(AWAY);
+    let began = sim.now();
+    strip_ranges(&mut sim, secs(8));
+    assert!(sim.final_position(AWAY, RING).height.0 + 5 > sim.final_position(ServerId(0), RING).height.0);
+    assert!(!sim.has_voted_since(AWAY, began));
+    sim.reconnect();
+    assert!(sim.run_until(secs(60), |sim| sim.has_voted_since(AWAY, began) && sim.holds_all(AWAY)));
+    assert_eq!((count(&sim, RareEvent::CopiedState), sim.check()), (0, Ok(())));
+}
+
+#[test]
+fn a_replay_keeps_a_files_older_bytes_while_it_lacks_the_newer() {
+    for size in [100, LARGE] {
+        let mut sim = keeping_blocks_for(1, secs(3600));
+        drop_history(&mut sim);
+        save_as(&mut sim, "other", b"older");
+        sim.run_for(secs(12));
+        sim.kill(AWAY);
+        save_as(&mut sim, "other", &vec![7; size]);
+        sim.run_for(secs(80));
+        sim.start(AWAY);
+        strip_ranges(&mut sim, secs(90));
+        assert!(sim.has_fallback(AWAY, &sim.file("other"), VersionNumber(1)), "{size}");
+        assert_eq!(count(&sim, RareEvent::CopiedState), 0);
+    }
+}
+
+#[test]
+fn a_replay_passes_over_a_peer_that_withholds_ranges_and_outlasts_a_cut() {
+    let mut sim = keeping_blocks_for(1, secs(3600));
+    sim.kill(AWAY);
+    save_for(&mut sim, &[60_000], secs(60));
+    sim.lose(|from, _, message| {
+        from == Node::Server(ServerId(0)) && matches!(between_members(message), Some(ToMember::Range { .. }))
+    });
+    sim.start(AWAY);
+    assert!(sim.run_until(secs(5), |sim| count(sim, RareEvent::ReplayedBlocks) > 0));
+    sim.isolate(&[Node::Server(AWAY)]);
+    sim.run_for(secs(40));
+    sim.reconnect();
+    sim.lose(|from, _, message| {
+        from == Node::Server(ServerId(0)) && matches!(between_members(message), Some(ToMember::Range { .. }))
+    });
+    save_until_it_votes(&mut sim);
+    assert_eq!(count(&sim, RareEvent::CaughtUpByCopy), 0);
+}
