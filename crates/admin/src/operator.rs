@@ -1,9 +1,11 @@
 //! The [`Operator`]: a connection to the cluster, and the means to send it signed orders.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{Either, join, join_all, select};
 use keel_client::Class;
 use keel_proof::{
     Command, Directory, Epoch, EpochChange, LayoutProof, Op, Order, ProvenOrder, RingId, SecretKey, ServerId,
@@ -22,6 +24,9 @@ const EPOCH_BEGINS: Duration = Duration::from_secs(5);
 /// How long a job asks a catalog that has enough members and does not answer. After a reboot, rule R1 may have them
 /// wait a minute for a silent one.
 const CATALOG_RESUMES: Duration = Duration::from_secs(90);
+
+/// How long a question waits for a server that has been [given up](Operator::given_up).
+const BRIEF: Duration = Duration::from_millis(200);
 
 /// A source of the administrators' signatures.
 pub trait Authority: Sync {
@@ -47,11 +52,19 @@ pub struct Operator<T> {
     pub(crate) directory: Arc<Directory>,
     pub(crate) verifier: Verifier,
     pub(crate) transport: T,
+    /// The servers that are named as lost, and have been silent. They are still asked, but hardly waited for.
+    pub given_up: Vec<ServerId>,
 }
 
 impl<T: Transport> Operator<T> {
     pub fn new(directory: Arc<Directory>, transport: T) -> Self {
-        Self { directory, verifier: Verifier::default(), transport }
+        Self { directory, verifier: Verifier::default(), transport, given_up: Vec::new() }
+    }
+
+    /// Asks these servers once with full patience, and gives up on those that are silent.
+    pub async fn give_up_on(&mut self, lost: &[ServerId]) {
+        let heard = self.holdings(lost).await;
+        self.given_up = lost.iter().copied().filter(|server| !heard.contains_key(server)).collect();
     }
 
     pub fn directory(&self) -> &Directory {
@@ -136,6 +149,21 @@ impl<T: Transport> Operator<T> {
     }
 
     pub(crate) async fn ask_each(&self, servers: &[ServerId], question: &Question) -> Vec<(ServerId, Heard)> {
+        let (given_up, others): (Vec<_>, Vec<_>) = servers.iter().partition(|it| self.given_up.contains(it));
+        let briefly = given_up.into_iter().map(async |server| {
+            match select(pin!(self.ask_patiently(&[server], question)), pin!(self.transport.pause(BRIEF)))
+                .await
+            {
+                Either::Left((heard, _)) => heard,
+                Either::Right(_) => Vec::new(),
+            }
+        });
+        let (mut heard, late) = join(self.ask_patiently(&others, question), join_all(briefly)).await;
+        heard.extend(late.into_iter().flatten());
+        heard
+    }
+
+    async fn ask_patiently(&self, servers: &[ServerId], question: &Question) -> Vec<(ServerId, Heard)> {
         let replies =
             self.transport.ask(servers.iter().map(|server| (*server, question.clone())).collect()).await;
         servers.iter().zip(replies).filter_map(|(server, heard)| Some((*server, heard?))).collect()

@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_proof::ServerId;
-use keel_wire::admin::Instruction;
+use keel_wire::admin::{Activity, Instruction};
 
 use super::{Detour, Recovery};
 use crate::{Error, Operator, RingSurvey, Transport};
 
 pub(super) const POLL: Duration = Duration::from_millis(200);
 
-/// How long the survivors have for one step, such as syncing a fence or fetching a few blocks.
+/// How long the survivors have for one step, such as syncing a fence or fetching a few blocks. It begins again while one of
+/// them gets on with a copy, up to the second time.
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
+const LONGEST_STEP: Duration = Duration::from_secs(3600);
 
 /// What one step of a recovery waits for.
 pub(super) struct Step<'a> {
@@ -51,6 +53,7 @@ impl<T: Transport> Operator<T> {
     ) -> Result<RingSurvey, Error> {
         let (started, mut reports) = (self.transport.now(), BTreeMap::new());
         let mut servers = Vec::from_iter(BTreeSet::from_iter(awaited.iter().chain(others).copied()));
+        let (mut advanced, mut copied) = (started, BTreeMap::new());
         loop {
             reports.extend(self.instruct(&servers, &instruction).await?);
             servers.retain(|server| awaited.contains(server) || reports.contains_key(server));
@@ -59,7 +62,16 @@ impl<T: Transport> Operator<T> {
             if is_enough(&now, &done) {
                 return Ok(now);
             }
-            if self.transport.now().since(started) > PATIENCE {
+            let copying = Vec::from_iter(lagging.iter().copied().filter(|it| now.is(*it, Activity::Copying)));
+            for (server, (holdings, _)) in self.holdings(&copying).await {
+                let held = holdings.rings.iter().find(|held| held.ring == instruction.ring);
+                let bytes = held.and_then(|held| held.copy).map_or(0, |copy| copy.bytes);
+                if copied.insert(server, bytes).is_some_and(|before| before < bytes) {
+                    advanced = self.transport.now();
+                }
+            }
+            let time = self.transport.now();
+            if time.since(advanced) > PATIENCE || time.since(started) > LONGEST_STEP {
                 return Err(Error::Stuck {
                     ring: instruction.ring,
                     what: format!("{} {what}", self.directory.server_names(lagging)),

@@ -52,14 +52,21 @@ impl AdminCtx {
 
     fn take_rotations(&mut self, rotations: &[Order]) {
         self.user_ctx.user.client().take_rotations(rotations);
-        self.operator = Operator::remote(self.user_ctx.user.clone());
+        self.renew_operator();
         self.keyring.refresh();
+    }
+
+    /// Has the operator go by the directory that the client has now.
+    pub fn renew_operator(&mut self) {
+        let given_up = std::mem::take(&mut self.operator.given_up);
+        self.operator = Operator::remote(self.user_ctx.user.clone());
+        self.operator.given_up = given_up;
     }
 
     /// Goes on with the catalog's present layout.
     pub async fn refresh(&mut self) -> Result<()> {
         self.user_ctx.user.client().refresh_layout().await?;
-        self.operator = Operator::remote(self.user_ctx.user.clone());
+        self.renew_operator();
         self.user_ctx.remember()
     }
 

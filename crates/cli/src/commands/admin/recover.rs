@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keel_admin::{Bytes, Joiners, Operator, Recovered, Recovery, Withdrawal};
+use keel_admin::{Bytes, Joiners, Recovered, Recovery, Withdrawal};
 use keel_proof::catalog::Record;
 use keel_proof::{Directory, RingId, ServerId};
 
@@ -100,6 +100,7 @@ async fn recall_removed_servers(admin_ctx: &mut AdminCtx, args: &Args) -> Result
     // The names may be of servers that only the restored layout has.
     let lost =
         Vec::from_iter(args.lost.chunks(1).flat_map(|name| admin_ctx.servers(name).unwrap_or_default()));
+    admin_ctx.operator.give_up_on(&lost).await;
     let removed = admin_ctx.operator.removed_with_backups(&lost).await;
     if !removed.is_empty() {
         say!(
@@ -111,7 +112,7 @@ async fn recall_removed_servers(admin_ctx: &mut AdminCtx, args: &Args) -> Result
         );
         admin_ctx.confirm("Plan with them?")?;
         admin_ctx.user_ctx.user.client().recall(&removed);
-        admin_ctx.operator = Operator::remote(admin_ctx.user_ctx.user.clone());
+        admin_ctx.renew_operator();
     }
     Ok(())
 }
