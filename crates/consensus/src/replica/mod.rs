@@ -244,9 +244,11 @@ impl Replica {
         })
     }
 
-    /// Whether we are fetching such blocks (rule R7).
+    /// Whether we are fetching such blocks, or are about to (rule R7).
     fn is_replaying(&self) -> bool {
-        self.catch_up.ranges.is_some() && self.is_far_behind()
+        self.wants_a_seat()
+            && self.is_far_behind()
+            && (self.catch_up.ranges.is_some() || !self.catch_up.is_copying())
     }
 
     /// Whether some server may be catching up with the ring. Just after a start we cannot tell.
