@@ -107,6 +107,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Disks that seek](disks-that-seek.md): one bounded share for background reads, tables for packs, and the memory of checkpoints
 - [One refill](one-refill.md): fetching a member's content from all the others
 - [Content folders, and a cache that lasts](content-folders.md): an unmounted disk is not an empty one
+- [Remembering that content is whole](remembering-whole-content.md): a mark at each checkpoint, and a check of the blocks since
 - [Replaying from disk](replaying-from-disk.md): an hour of final blocks, and one copy for an empty member
 - [Catching up with a busy ring](catching-up-with-a-busy-ring.md): ranges of blocks, oldest first, each with a certificate
 - [Repeated chunks](repeated-chunks.md): a megabyte that describes gigabytes

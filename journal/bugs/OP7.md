@@ -19,7 +19,7 @@ call every member unsafe after each move or split, since rule M3 has them all ch
 
 ## Cost
 
-After a start, `status` exits with 8 and `/health` is 503 until the server has checked its content: seconds for a small ring, and about 14 minutes for 10 million versions. A rolling restart takes that much longer.
+After a start, `status` exits with 8 and `/health` is 503 until the server has checked its content: seconds for a small ring, and about 14 minutes for 10 million versions. A rolling restart took that much longer, until [the mark](../remembering-whole-content.md).
 While a version's content is lost on all members, none counts, until that version is erased.
 
 A member that was fetching the latest uploads still counted, until [FS3](FS3.md).

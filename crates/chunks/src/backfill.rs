@@ -129,6 +129,13 @@ impl Backfill {
         begun.chain(self.queued.iter().map(|(.., time, _)| *time)).min()
     }
 
+    /// When the ring's oldest save that is not yet gathered became final here.
+    pub fn waiting_since(&self, ring: RingId) -> Option<Instant> {
+        let begun = self.gatherings.iter().map(|(_, it, _, queued)| (it.ring, *queued));
+        let mut all = begun.chain(self.queued.iter().map(|(ring, .., queued)| (*ring, *queued)));
+        all.find(|(of, _)| *of == ring).map(|(_, queued)| queued)
+    }
+
     /// The rings with a save that is [`LATE`].
     pub fn late_rings(&self, now: Instant) -> BTreeSet<RingId> {
         let begun = self.gatherings.iter().map(|(_, it, _, queued)| (it.ring, queued));

@@ -63,6 +63,7 @@ use handoff::Newcomers;
 use intake::Intake;
 pub use periods::Periods;
 use purge::Purge;
+pub use reconcile::Mark;
 use reconcile::Reconciler;
 use refill::Transfers;
 use scrub::Scrub;
@@ -88,7 +89,11 @@ impl ChunkServer {
         Self {
             intake: Intake::default(),
             backfill: Backfill::default(),
-            reconciler: Reconciler::new(Hash::of("keel/census/1", &context.entropy), periods),
+            reconciler: Reconciler::new(
+                Hash::of("keel/census/1", &context.entropy),
+                periods,
+                context.disk.clone(),
+            ),
             scrub: Scrub::resuming(now.instant, context.disk.scrubbed(), periods),
             challenger: Challenger::new(
                 now.instant,
@@ -135,7 +140,13 @@ impl ChunkServer {
                 }
             }
             Event::Held(snapshot) => self.reconciler.on_held(&snapshot),
-            Event::Checkpointed(ring, time) => self.reconciler.on_checkpoint(now, ring, time, &self.ctx, out),
+            Event::Checkpointed(ring, header) => {
+                self.reconciler.on_checkpoint(now, ring, header.time, &self.ctx, out);
+                self.reconciler.move_mark(now, ring, *header, &self.ctx, &self.backfill, out);
+            }
+            Event::CopiedWhole { ring, header, versions, bytes } => {
+                self.reconciler.on_copied_whole(ring, *header, versions, bytes, out)
+            }
             Event::Lacking(ring, chunk) => self.ctx.mend(now, ring, chunk),
             Event::Directory(directory) => self.ctx.seats.directory = directory,
             Event::Behind { epoch_chain, .. } => {
@@ -145,6 +156,7 @@ impl ChunkServer {
             Event::Displaced(ring, epoch) => _ = self.ctx.seats.displaced.insert(ring, epoch),
             Event::Refill(order) => self.transfers.on_order(*order),
             Event::Left(epoch_chain) => {
+                self.reconciler.void_mark(epoch_chain.committee().ring, out);
                 self.transfers.leave(epoch_chain.committee().ring);
                 self.scrub.leave(epoch_chain.committee().ring);
                 self.ctx.seats.leave(epoch_chain.committee().ring);
@@ -249,7 +261,7 @@ impl Machine for ChunkServer {
             self.scrub.expedite(now);
         }
         for ring in self.scrub.poll(now, ctx, out) {
-            self.reconciler.schedule(ring, now);
+            self.reconciler.check(ring, now);
         }
         ctx.fetched = std::mem::take(&mut ctx.fetcher.fetched);
         self.transfers.poll(now, ctx, out);

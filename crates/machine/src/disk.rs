@@ -55,6 +55,16 @@ pub trait Disk: Send + Sync {
         None
     }
 
+    /// The ring's [note](crate::Write::Whole), unless it is void.
+    fn whole(&self, _: RingId) -> Option<Blob> {
+        None
+    }
+
+    /// A count that rises whenever a chunk may have stopped being kept, other than by a discard. It begins anew at each start.
+    fn losses(&self) -> u64 {
+        0
+    }
+
     /// The size and lease of a kept chunk, without reading its bytes. `None` if the chunk is absent or only cached.
     fn kept(&self, id: &ChunkId) -> Option<Kept>;
 

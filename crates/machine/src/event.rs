@@ -84,8 +84,8 @@ pub enum Event {
     /// Consensus to reads: whether plain reads are to be answered from the held state, since no quorum has let this member
     /// catch up (rule R4).
     Stranded(RingId, bool),
-    /// Consensus to chunks: the ring's state as of this time is checkpointed, so no restart needs an earlier block.
-    Checkpointed(RingId, Time),
+    /// Consensus to chunks: the ring's state at this header is checkpointed, so no restart needs an earlier block.
+    Checkpointed(RingId, Box<Header>),
     /// Consensus to reads: this member is too far behind to catch up by fetching blocks. Copy a recent state from
     /// the other members, with all its content. If `damaged` is set, finding a map node on our own disk does not
     /// imply that its subtree is there too. The event is repeated until `Copied` answers it.
@@ -100,6 +100,8 @@ pub enum Event {
     SetAsideFirst(RingId, keel_proof::Hash, Vec<crate::Write>),
     /// Reads to consensus, in answer to `Behind`: this state is checkpointed, and all its content is synced.
     Copied(Snapshot),
+    /// Reads to chunks, before `Copied`: a copy has listed every version at this header, and none lacked a chunk (rule X10).
+    CopiedWhole { ring: RingId, header: Box<Header>, versions: u64, bytes: u64 },
     /// Reads to chunks: fetch these contents of a state that is being copied.
     Refill(Box<RefillOrder>),
     /// Chunks to reads, in answer to `Refill`.
@@ -159,6 +161,8 @@ pub struct Refilled {
     pub taken: u64,
     /// Whether all that can be had of the orders up to that one is synced.
     pub is_synced: bool,
+    /// Whether some chunk has been left out.
+    pub lacks_any: bool,
     /// The size of the chunks that have been found or fetched since the last such event.
     pub bytes: u64,
 }

@@ -378,6 +378,10 @@ impl Mirror {
         let Some(snapshot) = self.transfer.as_ref().and_then(|transfer| transfer.stored(ticket)) else {
             return;
         };
+        if let Some((versions, bytes)) = self.transfer.as_ref().and_then(|transfer| transfer.whole) {
+            let (ring, header) = (ctx.ring, snapshot.certificate.header.clone().into());
+            ctx.out.push(Action::Tell(Part::Chunks, Event::CopiedWhole { ring, header, versions, bytes }));
+        }
         (self.transfer, self.damaged) = (None, false);
         if let Some(following) = &mut self.following {
             following.parent.on_copied(ctx);

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use keel_machine::{Part, Snapshot, Ticket};
-use keel_proof::{RingId, Role};
+use keel_proof::{Blob, RingId, Role};
 
 use crate::checkpoint::Checkpointer;
 use crate::chunks::Packed;
@@ -24,6 +24,8 @@ pub enum Chore {
     Index(Packed),
     /// Store a checkpoint. The part's earlier writes are durable already.
     Checkpoint(Part, Ticket, Vec<Snapshot>),
+    /// Store these rings' notes that their content is whole.
+    Marks(Vec<(RingId, Blob)>),
     /// Delete the checkpoint and the nodes of a ring that this server has left.
     Abandon(RingId),
     /// Copy out the saves that a recovery has dropped.
@@ -48,6 +50,7 @@ pub fn run(
         };
         match chore {
             Chore::Index(packed) => shared.kept.index(packed)?,
+            Chore::Marks(notes) => shared.kept.marks.store(&notes)?,
             Chore::Abandon(ring) => checkpointer.abandon(ring)?,
             Chore::SetAside(dropped) => crate::set_aside::store(shared, &dropped, &mut waiting)?,
             Chore::FindFallbacks(jump) => shared.fallbacks.find(shared, &jump)?,

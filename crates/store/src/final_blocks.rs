@@ -7,7 +7,7 @@
 //! A file's runs follow each other, from the height `ABOVE` and the ring's time `TIME` on. They can be done without, so
 //! no writer waits for them, and an error only leaves a gap. A start never appends to an earlier file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::RangeInclusive;
@@ -58,6 +58,8 @@ struct Files {
     by_height: BTreeMap<Height, Segment>,
     /// The height at which the last file ends, while it takes more runs.
     open_at: Option<Height>,
+    /// The files that have requests which are not synced.
+    unsynced: BTreeSet<Height>,
 }
 
 #[derive(Clone, Copy)]
@@ -72,7 +74,7 @@ impl FinalBlocks {
         for ring in device::numbers_in(&folder).unwrap_or_default() {
             let entries = fs::read_dir(device::numbered(&folder, ring)).into_iter().flatten().flatten();
             let by_height = entries.filter_map(|entry| Segment::of(&entry.path())).collect();
-            rings.insert(RingId(ring), Files { by_height, open_at: None });
+            rings.insert(RingId(ring), Files { by_height, ..Files::default() });
         }
         Self { folder, device, waiting: Mutex::default(), woken: Condvar::new(), rings: Mutex::new(rings) }
     }
@@ -110,8 +112,11 @@ impl FinalBlocks {
             let is_closed = waiting.is_closed;
             drop(waiting);
             // Left to the kernel, many megabytes would be written at once, and a vote's sync would wait for them.
-            for full in self.write_waiting() {
-                _ = File::open(full).and_then(|file| self.device.sync(&file));
+            let mut due = self.write_waiting();
+            // After a power cut, a start needs the blocks since the ring's mark, which may be older than the log (rule X10).
+            due.extend(times.iter().flat_map(|_| self.take_unsynced()));
+            for path in due {
+                _ = File::open(path).and_then(|file| self.device.sync(&file));
             }
             if let Some(times) = times {
                 self.delete_all_but(&times);
@@ -155,6 +160,9 @@ impl FinalBlocks {
         for (ring, run) in runs {
             let record = record_of(&run);
             let first = self.place(ring, rings.entry(ring).or_default(), &run, record.len() as u64);
+            if run.blocks.iter().any(|block| !block.batch.entries.is_empty()) {
+                rings.entry(ring).or_default().unsynced.insert(first);
+            }
             appends.entry((ring, first)).or_default().extend(record);
         }
         let mut filled = Vec::new();
@@ -172,6 +180,16 @@ impl FinalBlocks {
             self.fit(&mut rings, room);
         }
         filled
+    }
+
+    fn take_unsynced(&self) -> Vec<PathBuf> {
+        let mut paths = Vec::new();
+        for (ring, files) in self.rings.lock().iter_mut() {
+            for first in std::mem::take(&mut files.unsynced) {
+                paths.extend(files.by_height.get(&first).map(|segment| self.path(*ring, first, *segment)));
+            }
+        }
+        paths
     }
 
     /// Chooses the file for a run of this size, and returns that file's height.
@@ -295,7 +313,7 @@ mod tests {
         };
         let blocks = vec![block(above + 1), block(above + 2)];
         let certificate = Certificate(Arc::new(QuorumCert { header: blocks[1].header.clone(), ..blank }));
-        Run { blocks, certificate }
+        Run { blocks, certificate, refused: Vec::new() }
     }
 
     fn open_with(data: &Path, ring: RingId, heights: std::ops::Range<u64>) -> FinalBlocks {

@@ -50,6 +50,8 @@ pub enum Table {
     Scrub,
     /// The older versions that a member keeps for want of later ones, by their ids (rule F10).
     Fallbacks,
+    /// How far each ring's content is known to be whole (rule X10).
+    Whole,
 }
 
 /// Clones share one index.
@@ -381,7 +383,7 @@ mod tests {
     #[test]
     fn the_byte_of_every_table() {
         use Table::*;
-        for table in [Chunks, Packs, Checkpoints, Leases, Losses, InheritedNodes, Scrub, Fallbacks] {
+        for table in [Chunks, Packs, Checkpoints, Leases, Losses, InheritedNodes, Scrub, Fallbacks, Whole] {
             let pinned = match table {
                 Chunks => 0,
                 Packs => 1,
@@ -391,6 +393,7 @@ mod tests {
                 InheritedNodes => 5,
                 Scrub => 6,
                 Fallbacks => 7,
+                Whole => 8,
             };
             assert_eq!((encode(&table), table as u8), (vec![pinned], pinned));
         }

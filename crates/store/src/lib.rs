@@ -225,11 +225,18 @@ impl Store {
             }
             Write::Run(ring, run) => return self.shared.final_blocks.add(*ring, run.clone()),
             Write::KeepRuns(times) => return self.shared.final_blocks.keep_only(times.clone()),
+            Write::Whole(ring, note, losses) => {
+                kept.marks.expect(*ring, note.clone(), *losses);
+                return queue.push(Job::Write(write), 0, true);
+            }
+            Write::NotWhole(ring) => return self.or_fail(kept.marks.void(*ring)),
             Write::HoldNodes(ring) => return self.shared.nodes.hold(*ring),
             Write::BeginCopy(epoch_chain) => return self.shared.nodes.begin_copy(epoch_chain),
             Write::Pin(ring, time, pinned) => return kept.with_pins(|pins| pins.pin(*ring, *time, pinned)),
             Write::Unpin(ring, before) => return kept.with_pins(|pins| pins.release(*ring, *before)),
             Write::SetAside(dropped) => {
+                // We have collected by a history that the ring has left.
+                self.or_fail(kept.marks.on_loss());
                 let (holder, time) = set_aside::pins_of(dropped);
                 kept.with_pins(|pins| pins.pin(holder, time, &Pinned::All(dropped.range.clone())));
             }

@@ -104,6 +104,8 @@ impl PackWriter {
                         self.write_cached();
                         let Shared { cache, cache_sweep, .. } = &*self.shared;
                         cache_sweep.iter().for_each(|sweep| sweep.note(&snapshots, Some(cache.end())));
+                        // A mark at this checkpoint relies on the index for every chunk (rule X10).
+                        self.must_index = true;
                         self.checkpoints.push(Chore::Checkpoint(self.part, ticket, snapshots));
                     }
                 }
@@ -155,7 +157,14 @@ impl PackWriter {
             Write::Lease(id, _) | Write::Adopt(id) => self.packer.adopt(id)?,
             Write::Pin(..) | Write::Unpin(..) | Write::Discard(..) | Write::BeginCopy(_) => {}
             Write::KeepFallback(_) | Write::DropFallback(_) => {}
-            Write::Run(..) | Write::KeepRuns(_) | Write::HoldNodes(_) => {}
+            Write::Run(..) | Write::KeepRuns(_) | Write::HoldNodes(_) | Write::NotWhole(_) => {}
+            Write::Whole(ring, note, _) => {
+                self.must_index = true;
+                match self.checkpoints.last_mut() {
+                    Some(Chore::Marks(notes)) => notes.push((ring, note)),
+                    _ => self.checkpoints.push(Chore::Marks(vec![(ring, note)])),
+                }
+            }
             Write::FindFallbacks(jump) => self.checkpoints.push(Chore::FindFallbacks(jump)),
             Write::Abandon(ring) => self.checkpoints.push(Chore::Abandon(ring)),
             Write::SetAside(dropped) => self.checkpoints.push(Chore::SetAside(dropped)),

@@ -177,6 +177,14 @@ impl Disk for Shared {
         self.index.get(Table::Scrub, &())
     }
 
+    fn whole(&self, ring: RingId) -> Option<Blob> {
+        self.kept.marks.get(ring)
+    }
+
+    fn losses(&self) -> u64 {
+        self.kept.marks.losses()
+    }
+
     fn kept(&self, id: &ChunkId) -> Option<keel_machine::Kept> {
         self.kept.describe(id)
     }

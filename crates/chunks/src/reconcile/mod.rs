@@ -8,9 +8,12 @@
 //! versions that have expired (`expiries`), until this server has every file's latest bytes (`wholeness`, `fallbacks`).
 //! The store's background thread makes all its reads.
 //!
+//! A ring with a mark (`marks`) needs no pass to be found whole: only what it has saved since is checked (`recheck`). Its
+//! passes are then an audit, which goes on from its place after a restart.
+//!
 //! A ring that drops many versions gets extra passes that only collect, and take every data chunk for present. After a
-//! member has left, a pass that lacks nothing has the ring [read back](crate::scrub), which drops the damaged chunks.
-//! Only a pass that begins after that vouches for the content (rule M3).
+//! member has left, a check that lacks nothing has the ring [read back](crate::scrub), which drops the damaged chunks.
+//! Only a check that begins after that vouches for the content (rule M3).
 //!
 //! ⚠ A chunk is discarded only if nothing can need it. None of these arguments depends on our own clock:
 //!
@@ -31,16 +34,19 @@
 
 mod expiries;
 mod fallbacks;
+mod marks;
 mod needed;
 mod pass;
+mod recheck;
 mod wholeness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Count, Event, Instant, Part, Snapshot, Ticket, Write};
-use keel_proof::{Block, Committee, Hash, Height, RingId, Time};
+use keel_machine::{Action, Count, Disk, Event, Instant, Part, Snapshot, Ticket, Write};
+use keel_proof::state::Bookmark;
+use keel_proof::{Block, Committee, Hash, Header, Height, RingId, Time};
 use keel_wire::admin::Inventory;
 
 use crate::backfill::Backfill;
@@ -51,8 +57,11 @@ use crate::periods::Periods;
 use crate::scrub::Scrub;
 use expiries::Expiries;
 use fallbacks::Spared;
+pub use marks::Mark;
+use marks::{Audit, Marks, Tally};
 use needed::Needed;
 use pass::{Pass, Purpose, STEPS};
+use recheck::{Progress, Recheck};
 use wholeness::Wholeness;
 
 /// How many passes may be under way at once, so that a long pass holds up no other ring.
@@ -66,6 +75,15 @@ const AFTER_FAILURE: Duration = Duration::from_secs(30);
 
 /// A pass that only collects begins once the ring has dropped an eighth of the bytes that the last pass counted.
 const RELEASED_ONE_IN: u64 = 8;
+
+/// The rest between two passes is that much longer for every so many versions, so that they take a bounded share of the time.
+const VERSIONS_A_REST: u64 = 4_000_000;
+
+/// After a gap, the audit begins within this time for each version. So a small ring, whose audit costs nothing, has one at once.
+const AUDIT_WITHIN: Duration = Duration::from_millis(1);
+
+/// A ring's first pass goes this many times as fast, since the member does not count until it ends.
+const FIRST_PASS_SPEED: u32 = 8;
 
 pub struct Reconciler {
     /// For each ring's last pass: the ring's total of released bytes when the pass began, and the bytes that the
@@ -89,6 +107,14 @@ pub struct Reconciler {
     complete: BTreeSet<RingId>,
     /// Each ring's versions, as its last pass sampled them.
     pub by_size: BTreeMap<RingId, BySize>,
+    marks: Marks,
+    /// The rings to check from their marks, each with the time for a full pass if it has none.
+    unchecked: BTreeMap<RingId, Instant>,
+    rechecks: BTreeMap<RingId, Recheck>,
+    /// Where the next pass of a ring with a mark begins, if the last was cut short.
+    places: BTreeMap<RingId, Bookmark>,
+    /// The disk's losses when each state transfer began.
+    losses_before_copy: BTreeMap<RingId, u64>,
     expiries: Expiries,
     wholeness: Wholeness,
     /// The fallbacks that each ring's last pass spared, if any, and when we next look whether they can go.
@@ -99,7 +125,7 @@ pub struct Reconciler {
 }
 
 impl Reconciler {
-    pub fn new(salt: Hash, periods: Periods) -> Self {
+    pub fn new(salt: Hash, periods: Periods, disk: Arc<dyn Disk>) -> Self {
         let (last, due, collection_due, unsynced, whole, complete) = Default::default();
         Self {
             last,
@@ -111,6 +137,11 @@ impl Reconciler {
             whole,
             complete,
             by_size: BTreeMap::new(),
+            marks: Marks::new(disk),
+            unchecked: BTreeMap::new(),
+            rechecks: BTreeMap::new(),
+            places: BTreeMap::new(),
+            losses_before_copy: BTreeMap::new(),
             expiries: Expiries::default(),
             wholeness: Wholeness::default(),
             spared: BTreeMap::new(),
@@ -124,6 +155,7 @@ impl Reconciler {
     pub fn take_in(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) {
         self.expiries.advance(snapshot);
         let ring = snapshot.ring();
+        self.marks.on_blocks(ring, blocks);
         let Some(pass) = self.passes.iter_mut().find(|pass| pass.ring.founded() == ring.founded()) else {
             return;
         };
@@ -139,6 +171,123 @@ impl Reconciler {
     /// A state transfer is under way, so that no pass can discard anything for a while.
     pub fn on_behind(&mut self, ring: RingId) {
         self.copied.entry(ring).or_default();
+        self.losses_before_copy.entry(ring).or_insert(self.marks.losses());
+    }
+
+    /// A state transfer has brought the content of all these versions.
+    pub fn on_copied_whole(
+        &mut self,
+        ring: RingId,
+        header: Header,
+        versions: u64,
+        bytes: u64,
+        out: &mut Vec<Action>,
+    ) {
+        let Some(losses) = self.losses_before_copy.remove(&ring) else { return };
+        let tally = Tally { versions, bytes };
+        let audit = Audit { due: header.time + self.rest_for(tally), ..Audit::default() };
+        self.marks.set(ring, Mark { header, tally, audit }, losses, out);
+    }
+
+    /// Rule X10: moves the ring's mark to this checkpoint, or to an earlier one.
+    pub fn move_mark(
+        &mut self,
+        now: Instant,
+        ring: RingId,
+        header: Header,
+        ctx: &Ctx,
+        backfill: &Backfill,
+        out: &mut Vec<Action>,
+    ) {
+        if ctx.seats.get(ring).is_none_or(|seat| seat.certificate.header.height < header.height) {
+            return;
+        }
+        let walking = self.passes.iter().find(|pass| pass.ring == ring).and_then(Pass::place);
+        let audit = Audit {
+            due: header.time + self.due.get(&ring).map_or(Duration::ZERO, |due| due.since(now)),
+            place: walking.or(self.places.get(&ring)).cloned(),
+            last: self.last.get(&ring).copied(),
+        };
+        self.marks.on_checkpoint(now, ring, (header, audit), backfill.waiting_since(ring), out);
+    }
+
+    /// Has the ring checked from its mark, or else by a full pass that begins by this time.
+    pub fn check(&mut self, ring: RingId, at: Instant) {
+        self.rechecks.remove(&ring);
+        self.unchecked.entry(ring).and_modify(|due| *due = at.min(*due)).or_insert(at);
+    }
+
+    /// From now on, only a full pass can show that the ring is whole.
+    pub fn void_mark(&mut self, ring: RingId, out: &mut Vec<Action>) {
+        self.marks.void(ring, out);
+        self.rechecks.remove(&ring);
+        self.places.remove(&ring);
+    }
+
+    fn begin_rechecks(&mut self, ctx: &Ctx, scrub: &Scrub) {
+        for (ring, at) in std::mem::take(&mut self.unchecked) {
+            let Some(snapshot) = ctx.seats.get(ring) else { continue };
+            let Some(mark) = self.marks.before(snapshot) else {
+                self.places.remove(&ring);
+                self.schedule(ring, at);
+                continue;
+            };
+            let read_back = scrub.read_back(&snapshot.epoch_chain);
+            self.rechecks.insert(ring, Recheck::new(&mark, snapshot, read_back, self.marks.losses()));
+            if self.passes.iter().all(|pass| pass.ring != ring) {
+                self.places.extend(mark.audit.place.map(|place| (ring, place)));
+                self.last.extend(mark.audit.last.map(|last| (ring, last)));
+            }
+            let latest = AUDIT_WITHIN * u32::try_from(mark.tally.versions).unwrap_or(u32::MAX);
+            let wait = mark.audit.due.since(snapshot.certificate.header.time).min(latest);
+            self.schedule(ring, if ctx.local_chunks.disk.nearly_full() { at } else { at + wait });
+        }
+    }
+
+    fn poll_rechecks(&mut self, now: Instant, ctx: &mut Ctx, scrub: &mut Scrub, out: &mut Vec<Action>) {
+        self.begin_rechecks(ctx, scrub);
+        for (ring, mut recheck) in std::mem::take(&mut self.rechecks) {
+            match recheck.poll(now, ring, ctx, out) {
+                Progress::UnderWay => _ = self.rechecks.insert(ring, recheck),
+                Progress::Failed => {
+                    self.void_mark(ring, out);
+                    self.schedule(ring, now + SOON);
+                }
+                Progress::Whole(found) => {
+                    self.marks.on_whole(ring, recheck.tally, recheck.losses);
+                    self.report(ring, (found, recheck.target.height), ctx, scrub, out);
+                }
+            }
+        }
+    }
+
+    /// Acts on the result of a check, whose byte count reaches to this height.
+    fn report(
+        &mut self,
+        ring: RingId,
+        (found, height): (Inventory, Height),
+        ctx: &mut Ctx,
+        scrub: &mut Scrub,
+        out: &mut Vec<Action>,
+    ) {
+        let Some(Snapshot { epoch_chain, certificate, .. }) = ctx.seats.get(ring) else { return };
+        if found.lacking == 0 {
+            self.wholeness.on_whole(ring, certificate.header.time);
+        } else {
+            self.wholeness.doubt(ring);
+        }
+        // A child ring's state may still be that of its parent.
+        let can_vouch = epoch_chain
+            .committee_at(found.epoch)
+            .is_some_and(|it| it.ring == ring && it.member(ctx.seats.me).is_ok());
+        if can_vouch && found.lacking == 0 && epoch_chain.has_departure(found.read_back, found.epoch) {
+            scrub.ask_to_read_back(ring, found.epoch, &epoch_chain.committee().range);
+        }
+        self.unsynced.insert(ring, (ctx.local_chunks.sync(out), (found, height)));
+    }
+
+    fn rest_for(&self, tally: Tally) -> Duration {
+        self.periods.rest.saturating_mul(1 + (tally.versions / VERSIONS_A_REST).min(1000) as u32)
     }
 
     /// The ring has skipped to a header of this time, as at the end of a state transfer.
@@ -183,6 +332,7 @@ impl Reconciler {
         self.spared.remove(&committee.ring);
         self.by_size.remove(&committee.ring);
         self.copied.remove(&committee.ring);
+        self.losses_before_copy.remove(&committee.ring);
         self.complete.remove(&committee.ring);
         self.schedule_collectors(now, committee, ctx);
     }
@@ -203,19 +353,21 @@ impl Reconciler {
         self.passes.iter_mut().filter(is_related).for_each(|pass| pass.in_doubt = true);
     }
 
-    /// Begins a new pass soon, for a ring with versions that we were never told of. A pass under way may have gone
+    /// Begins a new check, for a ring with versions that we were never told of. A pass under way may have gone
     /// by them. See [`Count::Withdrawn`] for `has_content`.
     pub fn start_over(&mut self, now: Instant, ring: RingId, has_content: bool, out: &mut Vec<Action>) {
         self.doubt(ring);
         self.retract(ring, has_content, out);
         self.passes.retain(|pass| pass.ring != ring);
-        self.schedule(ring, now + SOON);
+        self.marks.on_gap(ring);
+        self.check(ring, now + SOON);
     }
 
     /// Schedules another pass, for a ring in which some content could not be fetched. What was not walked was not
     /// leased either.
     pub fn retry(&mut self, now: Instant, ring: RingId, gap: Gap, out: &mut Vec<Action>) {
         self.retract(ring, false, out);
+        self.void_mark(ring, out);
         for pass in self.passes.iter_mut().filter(|pass| pass.ring.founded() == ring.founded()) {
             pass.note(ring, gap);
         }
@@ -250,6 +402,7 @@ impl Reconciler {
     ) {
         self.expiries.poll(out);
         self.collect_spared(now, ctx, backfill);
+        self.poll_rechecks(now, ctx, scrub, out);
         if let Some((_, ring)) = self.next_due().filter(|(due, _)| *due <= now) {
             let pass = self.begin(now, ring, ctx, scrub);
             self.passes.extend(pass);
@@ -289,21 +442,25 @@ impl Reconciler {
     ) {
         let Some(snapshot) = ctx.seats.get(pass.ring).cloned() else { return };
         let was_counting = pass.is_counting();
-        pass.refill.pause = if pass.earned >= STEPS { Duration::ZERO } else { self.periods.tick };
+        let is_first = !self.complete.contains(&pass.ring) && !self.by_size.contains_key(&pass.ring);
+        let tick = self.periods.tick / if is_first { FIRST_PASS_SPEED } else { 1 };
+        pass.refill.pause = if pass.earned >= STEPS { Duration::ZERO } else { tick };
         pass.poll(now, &snapshot, &self.expiries, ctx, out);
         if let Some(lack) = pass.lack.take() {
             self.wholeness.on_lacking(pass.ring, lack);
         }
+        if pass.found.lacking > 0 {
+            self.void_mark(pass.ring, out);
+        }
+        if pass.purpose == Purpose::Resume && !pass.is_counting() {
+            if pass.found.lacking > 0 {
+                self.retract(pass.ring, false, out);
+            }
+            return self.schedule(pass.ring, now + SOON);
+        }
         if was_counting && !pass.is_counting() {
             if pass.purpose != Purpose::Collect {
-                if pass.found.lacking == 0 {
-                    self.wholeness.on_whole(pass.ring, snapshot.certificate.header.time);
-                } else {
-                    self.wholeness.doubt(pass.ring);
-                }
-                pass.ask_to_read_back(&snapshot, ctx, scrub);
-                let height = snapshot.certificate.header.height;
-                self.unsynced.insert(pass.ring, (ctx.local_chunks.sync(out), (pass.found, height)));
+                self.on_checked(now, &pass, &snapshot, ctx, scrub, out);
             }
             self.last.insert(pass.ring, (pass.released, pass.found.bytes));
             self.by_size.insert(pass.ring, std::mem::take(&mut pass.by_size));
@@ -313,7 +470,7 @@ impl Reconciler {
         if pass.is_counting() || may_sweep && pass.swept_to.is_some() {
             if pass.deadline().is_some_and(|at| at <= now) {
                 let horizon = || self.wholeness.horizon(snapshot.ring(), &self.expiries, ctx, backfill);
-                pass.step(now + self.periods.tick, horizon, ctx, out);
+                pass.step(now + tick, horizon, ctx, out);
             }
             return self.passes.push_back(pass);
         }
@@ -323,8 +480,32 @@ impl Reconciler {
         if !whole {
             self.expedite(now, pass.ring);
         } else if pass.purpose != Purpose::Collect {
-            self.schedule(pass.ring, now + self.periods.rest);
+            self.schedule(pass.ring, now + self.rest_for(pass.tally()));
         }
+    }
+
+    fn on_checked(
+        &mut self,
+        now: Instant,
+        pass: &Pass,
+        snapshot: &Snapshot,
+        ctx: &mut Ctx,
+        scrub: &mut Scrub,
+        out: &mut Vec<Action>,
+    ) {
+        let mut found = pass.found;
+        // A read-back that has ended meanwhile counts only if it dropped nothing behind the walk.
+        let read_back = scrub.read_back(&snapshot.epoch_chain);
+        if self.marks.losses() == pass.losses {
+            found.read_back = read_back;
+        } else if found.read_back != read_back {
+            self.schedule(pass.ring, now);
+        }
+        if found.lacking == 0 {
+            self.marks.on_whole(pass.ring, pass.tally(), pass.losses);
+        }
+        self.rechecks.remove(&pass.ring);
+        self.report(pass.ring, (found, snapshot.certificate.header.height), ctx, scrub, out);
     }
 
     pub fn on_synced(&mut self, synced: Ticket, out: &mut Vec<Action>) {
@@ -341,6 +522,8 @@ impl Reconciler {
             .iter()
             .flat_map(|pass| [pass.deadline(), pass.refill.deadline()])
             .flatten()
+            .chain(self.rechecks.values().filter_map(Recheck::deadline))
+            .chain(self.unchecked.values().map(|_| Instant::default()))
             .chain(self.next_due().map(|(due, _)| due))
             .min()
     }
@@ -376,11 +559,15 @@ impl Reconciler {
 
     fn begin(&mut self, now: Instant, ring: RingId, ctx: &Ctx, scrub: &Scrub) -> Option<Pass> {
         let is_due = self.due.extract_if(ring..=ring, |_, due| *due <= now).next().is_some();
+        let place = self.places.extract_if(ring..=ring, |_, _| is_due).next().map(|(_, place)| place);
         let purpose = if is_due { Purpose::CheckAndCollect } else { Purpose::Collect };
         self.collection_due.remove(&ring);
         self.last.remove(&ring);
         self.spared.remove(&ring);
         self.salt = Hash::of("keel/census/1", &self.salt);
-        Pass::begin(now, ring, purpose, Needed::new(self.salt, self.periods.pass_bytes / PASSES), ctx, scrub)
+        let needed = Needed::new(self.salt, self.periods.pass_bytes / PASSES);
+        let mut pass = Pass::begin(now, ring, purpose, needed, ctx, scrub)?;
+        place.into_iter().for_each(|place| pass.resume_at(place));
+        Some(pass)
     }
 }

@@ -13,6 +13,7 @@ use keel_wire::admin::{Copying, Inventory};
 
 use super::expiries::Expiries;
 use super::fallbacks::{Findings, Spared, Stage};
+use super::marks::Tally;
 use super::needed::Needed;
 use super::wholeness::{Horizon, Lack};
 use crate::aside::{Aside, Page};
@@ -43,6 +44,8 @@ pub enum Purpose {
     CheckAndCollect,
     /// A cheaper pass, which cannot tell whether a chunk is missing.
     Collect,
+    /// The rest of a walk that was cut short. It can find content missing, but neither vouch nor collect.
+    Resume,
 }
 
 pub struct Pass {
@@ -86,6 +89,9 @@ pub struct Pass {
     pub spared: Spared,
     /// The bytes counted, and the number of contents that are missing.
     pub found: Inventory,
+    versions: u64,
+    /// The disk's losses when the pass began.
+    pub losses: u64,
     pub by_size: BySize,
     /// The last chunk that was swept. `None` once all have been.
     pub swept_to: Option<ChunkId>,
@@ -153,6 +159,8 @@ impl Pass {
             lack: None,
             spared: Spared::default(),
             found: Inventory { epoch: ctx.seats.get(ring)?.epoch(), read_back, ..Inventory::default() },
+            versions: 0,
+            losses: ctx.local_chunks.disk.losses(),
             by_size: BySize::default(),
             swept_to: Some(start),
         })
@@ -188,16 +196,20 @@ impl Pass {
         can_go_on.then_some(if self.earned >= STEPS { Instant::default() } else { self.next_tick })
     }
 
-    /// Has the ring read back, if a member has left since the last time.
-    pub fn ask_to_read_back(&self, Snapshot { epoch_chain, .. }: &Snapshot, ctx: &Ctx, scrub: &mut Scrub) {
-        let Inventory { epoch, read_back, lacking, .. } = self.found;
-        // A child ring's state may still be that of its parent.
-        let can_vouch = epoch_chain
-            .committee_at(epoch)
-            .is_some_and(|it| it.ring == self.ring && it.member(ctx.seats.me).is_ok());
-        if can_vouch && lacking == 0 && epoch_chain.has_departure(read_back, epoch) {
-            scrub.ask_to_read_back(self.ring, epoch, &epoch_chain.committee().range);
-        }
+    pub fn resume_at(&mut self, place: Bookmark) {
+        self.purpose = Purpose::Resume;
+        self.in_doubt = true;
+        self.bookmark = Some(place);
+    }
+
+    /// How far the check of the ring's versions has come, if it has begun and not ended.
+    pub fn place(&self) -> Option<&Bookmark> {
+        let is_checking = self.purpose != Purpose::Collect && self.is_counting();
+        self.bookmark.as_ref().filter(|place| is_checking && **place != Bookmark::default())
+    }
+
+    pub fn tally(&self) -> Tally {
+        Tally { versions: self.versions, bytes: self.found.bytes }
     }
 
     /// Whether the pass is still walking the ring's own versions.
@@ -359,6 +371,7 @@ impl Pass {
         self.bookmark = next;
         if self.is_counting() {
             let bytes = contents.iter().map(|(_, content)| content.size).fold(0, u64::saturating_add);
+            self.versions += contents.len() as u64;
             self.by_size.add(self.needed.salt, from, bytes);
             self.found.bytes = self.found.bytes.saturating_add(bytes);
         }

@@ -28,6 +28,7 @@ struct Transfer {
     taken: u64,
     /// The sync that covers every order.
     sync: Option<Ticket>,
+    lacks_any: bool,
 }
 
 impl Transfers {
@@ -37,13 +38,14 @@ impl Transfers {
     ) {
         let committee = epoch_chain.committee();
         let earlier = self.0.remove(&committee.ring).filter(|transfer| transfer.began == began);
+        let lacks_any = earlier.as_ref().is_some_and(|transfer| transfer.lacks_any);
         let mut refill = earlier.map_or_else(|| Refill::new(PrefetchClass::Bulk), |transfer| transfer.refill);
         refill.may_be_silent = Some(if is_recovering { usize::MAX } else { committee.faults() });
         // After a split, the map may still list the other half's projects. Their content is not needed.
         refill.add(contents.into_iter().filter(|(project, _)| committee.range.meets(*project)));
         self.0.insert(
             committee.ring,
-            Transfer { began, epoch_chain, refill, ordered: number, taken: 0, sync: None },
+            Transfer { began, epoch_chain, refill, ordered: number, taken: 0, sync: None, lacks_any },
         );
     }
 
@@ -56,10 +58,12 @@ impl Transfers {
         for (ring, transfer) in &mut self.0 {
             if ctx.local_chunks.disk.nearly_full() {
                 transfer.refill = Refill::new(PrefetchClass::Bulk);
+                transfer.lacks_any = true;
             }
             transfer.refill.poll(now, &transfer.epoch_chain, ctx, out);
-            let Report { present, bytes, lacking, lacks_room, .. } =
+            let Report { present, bytes, lacking, lacks_room, has_malformed, .. } =
                 std::mem::take(&mut transfer.refill.report);
+            transfer.lacks_any |= lacking > 0 || has_malformed;
             out.extend(present.into_iter().map(|chunk| Action::Write(Write::Adopt(chunk))));
             if lacking > 0 && !lacks_room {
                 out.push(Action::Notice(Notice::Rare(*ring, RareEvent::NoMemberHasChunk)));
@@ -82,7 +86,8 @@ impl Transfers {
 
 impl Transfer {
     fn tell(&self, bytes: u64, is_synced: bool) -> Action {
-        let refilled = Refilled { began: self.began, taken: self.taken, is_synced, bytes };
+        let refilled =
+            Refilled { began: self.began, taken: self.taken, is_synced, lacks_any: self.lacks_any, bytes };
         Action::Tell(Part::Reads, Event::Refilled(self.epoch_chain.ring(), refilled))
     }
 }

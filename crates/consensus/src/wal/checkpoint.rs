@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Snapshot, Ticket, Write};
-use keel_proof::{RingId, Time};
+use keel_proof::{Header, RingId};
 
 use super::unreplayed::Unreplayed;
 use crate::ctx::Ctx;
@@ -54,8 +54,8 @@ pub(crate) struct Checkpoints {
     /// The first states of new child rings. They are stored at once, since a child ring has no log from which to
     /// rebuild its state.
     pub child_states: Vec<Snapshot>,
-    /// For each ring in the checkpoint that is being stored, the time of its header.
-    storing: Vec<(RingId, Time)>,
+    /// For each ring in the checkpoint that is being stored, its header.
+    storing: Vec<(RingId, Box<Header>)>,
     /// See [`UNSTORED_UPDATES`].
     pub most_unstored: u64,
     pub unreplayed: Unreplayed,
@@ -115,8 +115,10 @@ impl Checkpoints {
         self.last.0 += 1;
         self.marked = Some(self.last);
         let snapshots: Vec<_> = replicas.iter().filter_map(Replica::snapshot_to_store).collect();
-        self.storing =
-            snapshots.iter().map(|snapshot| (snapshot.ring(), snapshot.certificate.header.time)).collect();
+        self.storing = snapshots
+            .iter()
+            .map(|snapshot| (snapshot.ring(), snapshot.certificate.header.clone().into()))
+            .collect();
         ctx.out.push(Action::Checkpoint(self.last, snapshots));
         self.expire_blocks(ctx, replicas);
     }
@@ -146,7 +148,7 @@ impl Checkpoints {
             return;
         }
         ctx.out.push(Action::Write(Write::Forget));
-        let tell = |(ring, time)| Action::Tell(Part::Chunks, Event::Checkpointed(ring, time));
+        let tell = |(ring, header)| Action::Tell(Part::Chunks, Event::Checkpointed(ring, header));
         ctx.out.extend(self.storing.drain(..).map(tell));
         self.due = Some(ctx.instant() + PERIOD);
         // Both bounds shrink with the memory.

@@ -5,11 +5,12 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
+use keel_chunks::Mark;
 use keel_machine::{Part, Recovered, Snapshot, Ticket, Write};
 use keel_proof::state::{Bookmark, State};
 use keel_proof::{BatchSignature, Certificate, Claim, Header, Member, Phase, ProjectId, QuorumCert, RingId};
@@ -67,7 +68,10 @@ pub fn command(args: &Args) -> Result<()> {
     let state = project.write(&source.store, &base.state)?;
     let header = Header { root: state.root(), height: project.height(), ..project.base };
     let lock = sign(base, &header, Phase::Prepare, &keys)?;
+    // Every file has a version, and the first audit is as far off as after a copy.
+    let mark = Mark::note_for(&header, args.files, 64 * args.files, header.time + Duration::from_secs(3600));
     source.keep(base, state, Certificate(sign(base, &header, Phase::Commit, &keys)?))?;
+    source.store.write(Part::Chunks, Write::Whole(header.ring, mark, 0));
     disks.iter().try_for_each(|disk| disk.log_vote(&lock))?;
 
     let mut folders = Vec::from_iter(disks.into_iter().map(|disk| disk.data));

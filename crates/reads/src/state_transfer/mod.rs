@@ -63,6 +63,8 @@ pub struct Transfer {
     refill: Option<Refill>,
     /// Since when the state has had all its nodes, and its content is being fetched.
     refilling: Option<Instant>,
+    /// If the copy has ended with the content of every version: their number and size.
+    pub whole: Option<(u64, u64)>,
     nodes_fetched: u64,
     began: Instant,
     /// When the sources were last asked for offers.
@@ -118,6 +120,7 @@ impl Transfer {
             is_urgent: false,
             refill: None,
             refilling: None,
+            whole: None,
             nodes_fetched: 0,
             began,
             asked: began,
@@ -405,13 +408,19 @@ impl Transfer {
         if !descent.is_finished() && !is_cut_short {
             return;
         }
-        match &self.refill {
-            Some(_) if self.refilling.is_none() => {
+        match &mut self.refill {
+            Some(refill) if self.refilling.is_none() => {
+                refill.begin_walk();
                 *descent = Descent::new(descent.source, snapshot.certificate.header.root, self.base);
                 self.refilling = Some(ctx.now.instant);
             }
             Some(refill) if !refill.is_done() && !is_cut_short => {}
-            _ => self.stage = Stage::Ready { snapshot: snapshot.clone(), is_announced: false },
+            refill => {
+                // A base is only presumed to have its content.
+                let is_all_listed = descent.is_finished() && self.base.is_none();
+                self.whole = refill.as_ref().and_then(Refill::whole).filter(|_| is_all_listed);
+                self.stage = Stage::Ready { snapshot: snapshot.clone(), is_announced: false };
+            }
         }
     }
 }

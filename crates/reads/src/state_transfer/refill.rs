@@ -19,6 +19,9 @@ pub struct Refill {
     taken: u64,
     synced: u64,
     bytes_kept: u64,
+    lacks_any: bool,
+    /// The number and size of the versions that the present walk has listed.
+    listed: (u64, u64),
 }
 
 impl Refill {
@@ -32,7 +35,18 @@ impl Refill {
 
     pub fn add(&mut self, contents: Vec<(ProjectId, Content)>) {
         self.added += contents.len() as u64;
+        self.listed.0 += contents.len() as u64;
+        self.listed.1 = contents.iter().map(|(_, it)| it.size).fold(self.listed.1, u64::saturating_add);
         self.unsent.extend(contents);
+    }
+
+    pub fn begin_walk(&mut self) {
+        self.listed = (0, 0);
+    }
+
+    /// The number and size of the listed versions, if all their chunks are synced.
+    pub fn whole(&self) -> Option<(u64, u64)> {
+        Some(self.listed).filter(|_| self.is_done() && !self.lacks_any)
     }
 
     pub fn has_room(&self) -> bool {
@@ -52,8 +66,9 @@ impl Refill {
         }
     }
 
-    pub fn on_refilled(&mut self, Refilled { began, taken, is_synced, bytes }: Refilled) {
+    pub fn on_refilled(&mut self, Refilled { began, taken, is_synced, lacks_any, bytes }: Refilled) {
         if began == self.began {
+            self.lacks_any |= lacks_any;
             (self.taken, self.bytes_kept) = (taken, self.bytes_kept.saturating_add(bytes));
             self.synced = if is_synced { taken } else { self.synced };
         }

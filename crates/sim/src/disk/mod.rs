@@ -70,6 +70,10 @@ struct Contents {
     /// The versions that were set aside, each with its content if that was one chunk on this disk.
     set_aside: BTreeMap<(Key, VersionNumber), Option<Blob>>,
     fallbacks: BTreeMap<Hash, Fallback>,
+    /// The notes that a ring's content is whole, and those that are not yet durable.
+    marks: BTreeMap<RingId, Blob>,
+    unsynced_marks: BTreeMap<RingId, Blob>,
+    losses: u64,
     /// By the height just below each.
     runs: BTreeMap<(RingId, Height), Run>,
     /// For [`Provenance`]: how often the machine has lost its memory or the log a record, and whether that memory shows
@@ -180,6 +184,7 @@ impl SimulatedDisk {
     /// Makes a write readable.
     pub fn apply(&self, write: &Write) {
         if let Write::SetAside(dropped) = write {
+            self.contents.lock().on_loss();
             return self.copy_out(dropped);
         }
         if let Write::FindFallbacks(jump) = write {
@@ -228,6 +233,13 @@ impl SimulatedDisk {
                 times.get(ring).is_some_and(|times| times.contains(&run.certificate.header.time))
             }),
             Write::HoldNodes(_) => {}
+            Write::Whole(ring, note, losses) => {
+                contents.unsynced_marks.extend((*losses == contents.losses).then(|| (*ring, note.clone())))
+            }
+            Write::NotWhole(ring) => {
+                contents.marks.remove(ring);
+                contents.unsynced_marks.remove(ring);
+            }
             Write::Scrubbed(note) => contents.scrubbed = Some(note.clone()),
             Write::Abandon(ring) => {
                 contents.nodes.retain(|(of, _), _| of != ring);
@@ -300,6 +312,9 @@ impl SimulatedDisk {
                 contents.chunks.entry(*id).and_modify(make_durable);
             }
             Write::Nodes(..) => contents.unsynced_nodes.clear(),
+            Write::Whole(ring, note, _) => {
+                contents.marks.extend(contents.unsynced_marks.extract_if(ring..=ring, |_, it| it == note))
+            }
             _ => {}
         }
     }
@@ -347,6 +362,7 @@ impl SimulatedDisk {
         let contents = &mut *self.contents.lock();
         contents.streak += u64::from(power_cut);
         contents.cache.clear();
+        contents.unsynced_marks.clear();
         if power_cut && lost == 100 {
             contents.runs.clear();
         }
@@ -387,6 +403,7 @@ impl SimulatedDisk {
             Damage::Index => {
                 contents.nodes.clear();
                 contents.checkpoints.clear();
+                contents.on_loss();
                 let lost = Some(Leases::default().with(Lease::Firm(Kept::LOST_LEASE)));
                 contents
                     .chunks
@@ -398,6 +415,7 @@ impl SimulatedDisk {
 
     pub fn drop_chunk(&self, id: &ChunkId) {
         self.contents.lock().chunks.remove(id);
+        self.contents.lock().on_loss();
     }
 
     pub fn hide_nodes(&self, hides: bool) {
@@ -406,6 +424,7 @@ impl SimulatedDisk {
 
     pub fn drop_chunks(&self) {
         self.contents.lock().chunks.clear();
+        self.contents.lock().on_loss();
     }
 
     /// Drops the Merkle nodes that contain this text, and returns how many there were.
@@ -433,6 +452,12 @@ impl SimulatedDisk {
 }
 
 impl Contents {
+    fn on_loss(&mut self) {
+        self.losses += 1;
+        self.marks.clear();
+        self.unsynced_marks.clear();
+    }
+
     fn count_content_read(&mut self) {
         for page_cache in self.page_cache.iter_mut().filter(|it| it.reader == Reader::ChunkServer) {
             page_cache.misses.beside_uploads += 1;
@@ -466,6 +491,7 @@ impl Disk for SimulatedDisk {
             return None;
         }
         if contents.chunks.get(id).is_some_and(|chunk| chunk.rotten) {
+            contents.on_loss();
             contents.chunks.remove(id);
         }
         let cached = || contents.cache.iter().find(|(cached, _)| cached == id).map(|(_, bytes)| bytes);
@@ -498,6 +524,14 @@ impl Disk for SimulatedDisk {
             run.clone().after(above).inspect(|run| above = run.top())
         };
         std::iter::from_fn(next).take(RUNS_A_READ).collect()
+    }
+
+    fn whole(&self, ring: RingId) -> Option<Blob> {
+        self.contents.lock().marks.get(&ring).cloned()
+    }
+
+    fn losses(&self) -> u64 {
+        self.contents.lock().losses
     }
 
     fn scrubbed(&self) -> Option<Blob> {

@@ -201,7 +201,9 @@ impl Storage {
 
     fn begin_lane_commit(&mut self, now: Instant, part: Part, out: &mut Vec<Effect>) {
         let Lane { queued, in_flight } = self.lanes.entry(part).or_default();
-        let is_awaited = queued.ticket.is_some() || queued.flushes > 0 || !queued.checkpoints.is_empty();
+        let has_mark = matches!(queued.writes.last(), Some(Write::Whole(..)));
+        let is_awaited =
+            has_mark || queued.ticket.is_some() || queued.flushes > 0 || !queued.checkpoints.is_empty();
         if is_awaited && in_flight.is_none() {
             let bytes = queued.writes.iter().map(bytes_written).sum();
             *in_flight = Some(mem::take(queued));

@@ -14,6 +14,7 @@ mod leavers;
 mod long_absences;
 mod lost_moves;
 mod lost_votes;
+mod marks;
 mod moves;
 mod observations;
 mod orphans_memory;

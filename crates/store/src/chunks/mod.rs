@@ -4,6 +4,7 @@
 mod cache;
 mod cache_sweep;
 mod kept;
+mod marks;
 mod pack;
 mod pins;
 mod table;

@@ -8,6 +8,7 @@ mod fixture;
 mod inherited_nodes;
 mod kills;
 mod leases;
+mod marks;
 mod nodes;
 mod passing_errors;
 mod prefetch;

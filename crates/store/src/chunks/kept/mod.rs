@@ -25,6 +25,7 @@ use keel_proof::{Blob, Hash, ProjectId};
 use parking_lot::Mutex;
 
 use super::Pins;
+use super::marks::Marks;
 use super::pack::{Place, Writer};
 use crate::content_folders::ContentFolders;
 use crate::device::{self, Device};
@@ -49,6 +50,7 @@ const UNINDEXED_BYTES: u64 = 32 << 20;
 
 pub struct Kept {
     pub folders: ContentFolders,
+    pub marks: Marks,
     /// The length at which a pack ends.
     pack_bytes: u64,
     device: Device,
@@ -134,6 +136,7 @@ impl Kept {
             folders,
             device,
             page_cache,
+            marks: Marks::new(index.clone()),
             index,
             unindexed: Mutex::default(),
             queued_bytes: 0.into(),
@@ -320,7 +323,8 @@ impl Kept {
         if self.page_cache.is_cold() {
             page_cache::ask_to_wait().ok()?;
         }
-        let look = || self.index.get::<Place>(Table::Chunks, &key(id));
+        let look =
+            || self.index.try_get::<Place>(Table::Chunks, &key(id)).inspect_err(|_| self.on_loss()).ok()?;
         // Look twice, since the chunk's pack may have been compacted and deleted after the first look.
         Some(look()?)
             .filter(|place| self.exists(*place))
@@ -366,6 +370,7 @@ impl Kept {
             Err(_) if !self.exists(place) || self.folders.check().is_err() => {}
             Err(error) => {
                 tracing::warn!("chunk {:?} in pack {} cannot be read: {error}", id.hash, place.pack);
+                self.on_loss();
                 self.unreadable.lock().insert(*id, place);
             }
         }
@@ -380,6 +385,7 @@ impl Kept {
             return;
         }
         tracing::warn!("chunk {:?} in pack {} is damaged, and is dropped", id.hash, place.pack);
+        self.on_loss();
         self.unplace(id, place);
         if self.indexed(id) == Some(place) {
             let mut batch = self.index.batch();
@@ -387,6 +393,11 @@ impl Kept {
             // Ignore a failure. An index that cannot be written stops the server at its next checkpoint.
             batch.commit().ok();
         }
+    }
+
+    /// A failure is ignored. An index that cannot be written stops the server at its next checkpoint.
+    fn on_loss(&self) {
+        self.marks.on_loss().ok();
     }
 
     /// Removes a chunk from `unindexed`, if it is listed there with this place.

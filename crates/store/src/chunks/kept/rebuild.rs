@@ -31,6 +31,7 @@ impl Kept {
             }
         }
         if lost_bytes > 0 {
+            self.marks.on_loss()?;
             tracing::warn!(
                 "{lost_bytes} bytes of packs are gone: what is needed of them is fetched from the other members"
             );
