@@ -349,7 +349,9 @@ impl World {
                 Action::Broadcast(to, message) => {
                     to.into_iter().for_each(|to| self.send(me, to, message.clone(), ms(0)))
                 }
-                Action::Tell(_, event @ Event::Refill(_)) => self.tell(me, event),
+                Action::Tell(_, event @ (Event::Refill(_) | Event::CopiedWhole { .. })) => {
+                    self.tell(me, event)
+                }
                 Action::Tell(_, Event::Replacing(it)) => {
                     self.tell(me, Event::SetAsideFirst(it.ring(), it.certificate.header.root, Vec::new()))
                 }

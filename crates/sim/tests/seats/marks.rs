@@ -2,10 +2,10 @@
 
 use keel_proof::content::{ChunkId, split};
 use keel_proof::{Blob, Condition, Hash, ServerId, SiteId, VersionNumber};
-use keel_sim::{Ask, Damage, Detail, Node, Shape, Sim};
+use keel_sim::{Ask, Damage, Detail, Node, Shape, Sim, key};
 use keel_wire::Message;
 
-use crate::{LARGE, RING, replace, saved, secs};
+use crate::{LARGE, RING, saved, secs};
 
 const MEMBER: ServerId = ServerId(3);
 
@@ -114,7 +114,12 @@ fn a_whole_copy_sets_the_mark_and_a_move_needs_no_full_pass() {
     assert!(counts_within(&mut sim, MEMBER, 15));
     sim.run_for(secs(25));
     let (began, joiner) = (sim.now(), sim.shape.spare(0));
-    replace(&mut sim, vec![MEMBER]);
+    let job = sim.operate(async |operator| {
+        let mut moves = operator.plan_replacement(&operator.survey().await, &[MEMBER])?;
+        moves.retain(|planned| planned.member_change.ring == RING);
+        operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+    });
+    sim.finish(&job, secs(25)).expect("the job ends").unwrap();
     assert!(counts_within(&mut sim, joiner, 5));
     assert!(sim.run_until(secs(30), |sim| !sim.has_checkpoint(MEMBER, RING)), "the leaver is released");
     assert!(sim.now() - began < secs(45), "{:?}", sim.now() - began);
