@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use keel_machine::admission::KnownUser;
 use keel_machine::{Context, Link, Snapshot};
-use keel_proof::{
-    Block, Directory, Epoch, Invalid, ProjectId, PublicKey, Right, RingId, ServerId, Signature,
-};
+use keel_proof::{Block, Directory, Epoch, Invalid, ProjectId, PublicKey, RingId, ServerId, Signature};
 use keel_proof::{Committee, EpochChain, KeyRange, Role};
 use keel_proof::{Time, Verifier};
 use keel_wire::chunks::{Errand, Uploader};
@@ -241,7 +239,7 @@ impl Seats {
             return Err(Declined::NotHere(snapshot.epoch_chain.page(epoch).to_vec()));
         }
         let behind = |_| Declined::Behind(Some(header.time));
-        if snapshot.state.right(project, &user).map_err(behind)? < Some(Right::Write) {
+        if project == ProjectId::CATALOG || !snapshot.state.is_writer(project, &user).map_err(behind)? {
             return Err(Declined::NotWriter);
         }
         KnownUser::in_project(&snapshot.state, project, user).map_err(behind)

@@ -66,6 +66,7 @@ impl Execution {
     /// The first ring's side of an owner's confirmation.
     pub(crate) fn confirm_members(&mut self, request: &Request, eras: &[(String, Era)]) -> Step {
         self.authorize_decision(request)?;
+        self.require_no_void_grants()?;
         require(era_at(eras, "") == Some(self.rules.committee.era), Refusal::Outdated)?;
         self.record_members_confirmed(request.key.project, eras)
     }
@@ -88,6 +89,7 @@ impl Execution {
         };
         require((ring, era) == (self.rules.committee.ring, self.rules.committee.era), Refusal::Outdated)?;
         require(!order.order.has_expired(self.time_for(order)), Refusal::Outdated)?;
+        self.require_no_void_grants()?;
         let Some(loss) = self.state.loss()? else { return Ok(()) };
         for project in self.split_projects()? {
             if !self.state.is_confirmed(project)? {

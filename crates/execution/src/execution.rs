@@ -177,6 +177,9 @@ impl Execution {
         if era != parent.era && is_provisional && ruleset >= Ruleset::FOURTH {
             execution.doubt_members()?;
         }
+        if ruleset >= Ruleset::FOURTH && is_new_second(parent.time, time) {
+            execution.end_grants()?;
+        }
         Ok(execution)
     }
 
@@ -270,6 +273,7 @@ impl Execution {
             Op::Guarded(guarded) => return self.guarded(id, request, guarded),
             Op::ClearName(_) => self.clear_name(id, request)?,
             Op::Share { grants } => self.share(request, grants)?,
+            Op::Grant(change) => self.grant(request, change)?,
             Op::AppendToKeyring { position, entry, grants } => {
                 self.append_to_keyring(request, *position, entry, grants)?
             }

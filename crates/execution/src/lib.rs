@@ -27,6 +27,7 @@ mod execution;
 mod files;
 mod first_rules;
 mod gaps;
+mod grants;
 mod groups;
 mod guard;
 mod import;

@@ -140,6 +140,7 @@ impl Execution {
             return Ok(());
         }
         if self.follows(Ruleset::FOURTH) && *change.request == *ProjectChange::DOUBTS_MEMBERS {
+            self.void_grants(project)?;
             return Ok(self.state.set_confirmed(project, Confirmed::Awaited)?);
         }
         let (signed, _) = change.signed().ok_or(Refusal::Invalid)?;
@@ -156,6 +157,7 @@ impl Execution {
             }
             _ if !is_owner => return Err(Refusal::Denied.into()),
             Op::Share { grants } => self.change_rights(project, grants)?,
+            Op::Grant(grant) => self.record_grant(request, grant, change.time)?,
             Op::AppendToKeyring { position, entry, grants } => {
                 // This ring's files need the entry's key, even if a recovery takes it from the first ring.
                 if self.follows(Ruleset::THIRD) {

@@ -128,6 +128,9 @@ impl Execution {
         if self.follows(Ruleset::SECOND) {
             self.state.clear_later_sections(project)?;
         }
+        if self.follows(Ruleset::FOURTH) {
+            self.state.clear_grants(project)?;
+        }
         Ok(self.state.set_note(Note::Owners(project), &0_u64)?)
     }
 }

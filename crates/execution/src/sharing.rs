@@ -9,6 +9,7 @@ use keel_proof::state::Note;
 use keel_proof::{Blob, ProjectId, PublicKey, Refusal, Request, Right, Ruleset};
 
 use crate::execution::{Execution, Step, require};
+use crate::grants::Holding;
 
 impl Execution {
     /// Checks that the author has the needed right, and that the project is not frozen for removal.
@@ -23,6 +24,9 @@ impl Execution {
             // Rule W24: a removed member may have the key.
             let is_encrypted = project.is_private() && request.content().is_some();
             return if is_encrypted { self.require_confirmed(project) } else { Ok(()) };
+        }
+        if needed == Right::Write && self.is_an_addition(request)? {
+            return Ok(());
         }
         require(!self.state.is_suspended(project, &request.author)?, Refusal::Unconfirmed)?;
         let exists = project == ProjectId::CATALOG || self.owners(project)? > 0;
@@ -60,7 +64,7 @@ impl Execution {
 
     /// Refuses to grant a right to a revoked user, who could never use it, and to name a device where only its person
     /// counts. Only the first ring checks this, since another may learn of the key before it applies the grant.
-    fn refuse_revoked(&self, project: ProjectId, grants: &[(PublicKey, Option<Right>)]) -> Step {
+    pub(crate) fn refuse_revoked(&self, project: ProjectId, grants: &[(PublicKey, Option<Right>)]) -> Step {
         if self.rules.committee.range.continued_project() != Some(project) {
             for (user, right) in grants {
                 require(right.is_none() || !self.state.is_shut_out(project, user)?, Refusal::Invalid)?;
@@ -79,15 +83,28 @@ impl Execution {
         grants: &[(PublicKey, Option<Right>)],
     ) -> Step {
         self.refuse_revoked(project, grants)?;
-        let (grants, mut changed) = (BTreeMap::from_iter(grants.iter().copied()), Vec::new());
-        for (user, right) in &grants {
-            changed.extend(self.state.grant(project, user)?.into_iter().chain(*right).map(|it| (*user, it)));
+        let mut holdings = BTreeMap::new();
+        for (user, right) in grants {
+            holdings.insert(*user, self.holding(project, user)?.with_right(*right));
         }
-        self.set_grants(project, &grants)?;
+        self.assign(project, holdings)?;
+        self.has_changed_project = true;
+        Ok(())
+    }
+
+    pub(crate) fn assign(&mut self, project: ProjectId, holdings: BTreeMap<PublicKey, Holding>) -> Step {
+        let mut changed = Vec::new();
+        for (user, holding) in &holdings {
+            let before = self.holding(project, user)?.lasting;
+            changed.extend(before.into_iter().chain(holding.lasting).map(|it| (*user, it)));
+        }
+        self.set_grants(project, &holdings.iter().map(|(user, holding)| (*user, holding.right())).collect())?;
+        for (user, holding) in holdings {
+            self.state.set_grants_of(project, user, holding.grants)?;
+        }
         if self.has_split(project) {
             self.state.toggle_in_checksum(project, &changed)?;
         }
-        self.has_changed_project = true;
         Ok(())
     }
 

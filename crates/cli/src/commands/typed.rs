@@ -74,9 +74,27 @@ pub fn size_limit(text: &str) -> Result<Limit, String> {
 /// Parses a time in the past, or an age. `keel log` shows whole seconds, so a time without a fraction means the end
 /// of that second. A date alone is the very start of its day.
 pub fn moment(text: &str) -> Result<Time, String> {
+    moment_in(text, local_zone().as_ref())
+}
+
+/// Parses a time in the future, or how long from now. A date alone is the very start of its day.
+pub fn deadline(text: &str) -> Result<Time, String> {
+    let text = text.trim();
+    let Some(stamp) = timestamp(text, local_zone().as_ref())? else {
+        refuse_units(text, &["M"])?;
+        let advice = "give a time such as 2027-03-01 or 2027-03-01T09:00:00Z, or a span such as 30d";
+        return duration(text).map(|span| keel_net::now() + span).map_err(|_| advice.into());
+    };
+    match stamp.as_microsecond().try_into().map(Time) {
+        Ok(time) if time > keel_net::now() => Ok(time),
+        _ => Err(format!("that has passed; in UTC it is now {}", show::date(keel_net::now()))),
+    }
+}
+
+fn local_zone() -> Option<TimeZone> {
     // With no setting at all, the C library takes UTC too.
     let is_unset = std::env::var_os("TZ").is_none();
-    moment_in(text, TimeZone::try_system().ok().or(is_unset.then_some(TimeZone::UTC)).as_ref())
+    TimeZone::try_system().ok().or(is_unset.then_some(TimeZone::UTC))
 }
 
 fn moment_in(text: &str, zone: Option<&TimeZone>) -> Result<Time, String> {

@@ -15,6 +15,7 @@ pub(crate) mod earlier;
 mod ended_rights;
 mod exposure;
 pub(crate) mod feed;
+mod grants;
 mod groups;
 mod in_order;
 mod left_behind;

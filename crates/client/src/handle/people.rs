@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_proof::catalog::{INVITATIONS, Invitation, Record, group_key, invitation_key, user_key};
-use keel_proof::{Invalid, OfferedKey, Op, ProjectId, PublicKey, Right};
+use keel_proof::grant::Grant;
+use keel_proof::{Invalid, Key, OfferedKey, Op, ProjectId, PublicKey, Right};
 
 use super::User;
 use crate::{Error, Recency, Role, printable, tidy_name};
@@ -51,6 +52,8 @@ pub struct Access {
     pub right: Option<Right>,
     /// The role in a private project's keyring. `None` for someone who does not hold the project's key.
     pub role: Option<Role>,
+    /// Those of her rights that are for one folder, or that end.
+    pub grants: Vec<Grant>,
     /// False while a change has reached only some of the project's rings.
     pub in_step: bool,
 }
@@ -206,7 +209,9 @@ impl User {
 
     /// Everyone who has a right in the project, or holds its key: owners first, and then by name.
     pub async fn access(&self, project: ProjectId, recency: Recency) -> Result<Vec<Access>, Error> {
-        let rings = self.members(project, recency).await?;
+        let first = Key::new(project, "");
+        let (rings, grants) =
+            tokio::try_join!(self.members(project, recency), self.grants_at(&first, recency))?;
         let holders =
             if project.is_private() { self.key_holders(project).await?.holders } else { BTreeMap::new() };
         let keys = Vec::from_iter(rings.iter().flat_map(BTreeMap::keys).chain(holders.keys()).copied());
@@ -214,7 +219,8 @@ impl User {
         let access = |who: Identity| {
             let rights = BTreeSet::from_iter(rings.iter().map(|ring| ring.get(&who.key).copied()));
             let role = holders.get(&who.key).map(|holder| holder.role);
-            Access { who, right: rights.last().copied().flatten(), role, in_step: rights.len() == 1 }
+            let grants = grants.iter().filter(|(key, _)| *key == who.key).map(|(_, it)| it.clone()).collect();
+            Access { who, right: rights.last().copied().flatten(), role, grants, in_step: rights.len() == 1 }
         };
         let mut all = Vec::from_iter(identities.into_values().map(access));
         all.sort_by_cached_key(|access| (std::cmp::Reverse(access.right), access.who.name()));

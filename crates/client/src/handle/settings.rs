@@ -60,6 +60,9 @@ impl User {
             let why = "a group may read or write, but only a person may be an owner";
             return Err(Error::Invalid(Invalid::Malformed(why)));
         }
+        if grants.iter().any(|(_, right)| *right == Some(Right::Add)) {
+            return Err(Error::Invalid(Invalid::Malformed("the right to add is given by a grant")));
+        }
         if project.is_private() {
             // Nobody holds a group's secret, so its members would have a right and no key.
             let holders =

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Access, AddedKeys, Certified, Error as Cause, Identity, IdentityKind, Recency};
 use keel_client::{MemberList, printable, tidy_name};
-use keel_proof::{Outcome, PublicKey, Refusal, Right, Takeover};
+use keel_proof::grant::{GrantChange, MOST_GRANTS};
+use keel_proof::{Key, Outcome, PublicKey, Refusal, Right, Takeover, Time};
 
 use crate::error::About;
 use crate::plan::{Consent, Intent};
@@ -23,6 +24,10 @@ pub struct Grant {
     rights: BTreeMap<PublicKey, Right>,
     /// Whose right it is.
     pub key: PublicKey,
+    /// Empty, unless the change is for [one folder](Self::in_folder).
+    folder: String,
+    /// When the new right ends. It is rounded down to a second.
+    pub until: Option<Time>,
     /// Their new right.
     pub right: Option<Right>,
     /// When a right is taken away, what becomes of the keys that they brought into a private project. It must be set if
@@ -114,11 +119,26 @@ impl Project {
             // `keel whoami` shows a device's key, and a plain project knows only its person.
             key = user.identities([key]).await[&key].person;
         }
-        Ok(Grant { project, who: who.into(), rights, key, right, added_keys: None })
+        Ok(Grant {
+            project,
+            who: who.into(),
+            rights,
+            key,
+            folder: String::new(),
+            until: None,
+            right,
+            added_keys: None,
+        })
     }
 }
 
 impl Grant {
+    /// The same change for one folder alone. The only right that a folder can have is [`Right::Add`].
+    pub fn in_folder(self, folder: &str) -> Self {
+        let name = folder.trim_end_matches('/');
+        Self { folder: if name.is_empty() { String::new() } else { format!("{name}/") }, ..self }
+    }
+
     /// Their own right now, apart from what a group gives them. It is `None` too if it was not read.
     pub fn had(&self) -> Option<Right> {
         self.rights.get(&self.key).copied()
@@ -126,7 +146,7 @@ impl Grant {
 
     /// Whether it takes anything away. It then needs consent, since an owner cannot undo that for herself.
     pub fn lowers(&self) -> bool {
-        self.right < self.had()
+        self.folder.is_empty() && self.right < self.had()
     }
 
     /// Makes the change in all the project's rings. To take away a right that nobody had fails if a member's name is
@@ -138,7 +158,11 @@ impl Grant {
         let user = &self.project.keel.user;
         let id = self.project.id();
         let change = async {
+            if self.right.is_none() && !self.folder.is_empty() {
+                self.require_granted().await?;
+            }
             let outcome = match self.right {
+                _ if self.is_limited() => user.grant(id, self.as_change()).await,
                 Some(right) => user.share(id, vec![(self.key, Some(right))]).await,
                 None => user.unshare(id, self.key, self.added_keys).await,
             };
@@ -152,9 +176,33 @@ impl Grant {
         self.project.keel.updating(Box::pin(change)).await
     }
 
+    fn is_limited(&self) -> bool {
+        !self.folder.is_empty() || self.until.is_some() || self.right == Some(Right::Add)
+    }
+
+    fn as_change(&self) -> GrantChange {
+        let until = self.until.map(|until| Time(until.0 - until.0 % 1_000_000));
+        GrantChange { who: self.key, folder: self.folder.clone(), right: self.right, until }
+    }
+
+    /// An owner who takes a folder away must not be left to think that it is closed to someone with a wider right.
+    async fn require_granted(&self) -> Result<()> {
+        let first = Key::new(self.project.id(), "");
+        let grants = self.project.keel.user.grants_at(&first, Recency::Fresh).await?;
+        if self.had().is_none() || grants.iter().any(|(who, it)| *who == self.key && it.folder == self.folder)
+        {
+            return Ok(());
+        }
+        Err(Error::not_found(format!(
+            "{} has no grant for just that folder, so nothing was changed; see `keel project members {}`",
+            printable(&self.who),
+            self.project.name()
+        )))
+    }
+
     /// After the change, the greater right that a group still gives them, if one does.
     pub async fn right_through_a_group(&self) -> Result<Option<Right>> {
-        if self.project.is_private() {
+        if self.project.is_private() || !self.folder.is_empty() {
             return Ok(None);
         }
         let right =
@@ -192,6 +240,16 @@ impl Grant {
 
     /// A request that carries a wrapped key gives that key to the servers, even if the ring then refuses it.
     fn explain(&self, cause: Cause) -> Error {
+        match cause {
+            Cause::Refused(Refusal::Quota) if self.is_limited() => {
+                return Error::from(cause)
+                    .saying(format!("one user or group has at most {MOST_GRANTS} grants"));
+            }
+            Cause::Refused(Refusal::Outdated) if self.until.is_some() => {
+                return Error::invalid("that time has passed");
+            }
+            _ => {}
+        }
         let was_sent = matches!(cause, Cause::Unfinished(_) | Cause::Expired | Cause::Refused(_));
         let is_invalid = matches!(cause, Cause::Refused(Refusal::Invalid));
         let mut error = Error::from(cause);

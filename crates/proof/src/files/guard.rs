@@ -78,6 +78,7 @@ impl Op {
     pub fn subjects(&self) -> Option<Vec<Subject>> {
         Some(match self {
             Self::Share { grants } => grants.iter().map(|(user, _)| Subject::Right(*user)).collect(),
+            Self::Grant(change) => vec![Subject::Right(change.who)],
             Self::Configure(_) | Self::ConfigureRings(..) => vec![Subject::Settings],
             Self::Call(call) if matches!(call.action, Action::Configure(_)) => vec![Subject::Settings],
             Self::SetMember(membership) => vec![Subject::of(&Record::Membership(*membership))],

@@ -5,6 +5,7 @@ pub(crate) mod attested;
 pub mod call;
 pub mod citation;
 pub mod first_rules;
+pub mod grant;
 pub mod guard;
 pub(crate) mod ledger;
 pub(crate) mod moves;

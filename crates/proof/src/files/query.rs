@@ -9,6 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::first_rules::{Limit, Transfers};
+use crate::grant::Grant;
 use crate::map::Node;
 use crate::propagation::{News, ProjectChange, Watermarks};
 use crate::reconciliation::{Register, Registered};
@@ -139,6 +140,11 @@ pub enum Query {
     IsConfirmed(Key),
     /// Whether the user has a right that she may not use, by that rule. It proves a refusal to a member.
     IsSuspended(ProjectId, PublicKey),
+    /// A page of the grants in the key's project, from this holder on. The path only picks the ring.
+    Grants {
+        key: Key,
+        from: PublicKey,
+    },
 }
 
 /// The result of a [`Query`].
@@ -205,6 +211,11 @@ pub enum Found {
     Feed(state::FeedPage),
     /// The result of `IsConfirmed` or `IsSuspended`.
     Holds(bool),
+    /// Each with its holder. `next` is the `from` of the following page.
+    Grants {
+        grants: Vec<(PublicKey, Grant)>,
+        next: Option<PublicKey>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -250,6 +261,7 @@ impl Query {
             | Self::Account(key)
             | Self::Timeline(key)
             | Self::Keyring { key, .. }
+            | Self::Grants { key, .. }
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::IsConfirmed(key)
@@ -287,6 +299,7 @@ impl Query {
             | Self::Account(key)
             | Self::Timeline(key)
             | Self::Keyring { key, .. }
+            | Self::Grants { key, .. }
             | Self::Members { key, .. } => Some(key.project),
             Self::History { key, .. } | Self::List { prefix: key, .. } | Self::ListAt { prefix: key, .. } => {
                 Some(key.project)
@@ -351,6 +364,7 @@ impl Query {
             | Self::Account(key)
             | Self::Timeline(key)
             | Self::Keyring { key, .. }
+            | Self::Grants { key, .. }
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::IsConfirmed(key)

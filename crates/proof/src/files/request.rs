@@ -16,6 +16,7 @@ use crate::catalog::{Fact, Invitation};
 use crate::content::Content;
 use crate::device::Device;
 use crate::first_rules::{GiveRoom, QuotaShares, TakeRoom};
+use crate::grant::GrantChange;
 use crate::group::Membership;
 use crate::guard::Guarded;
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
@@ -222,6 +223,8 @@ pub enum Op {
     EndDevice(PublicKey),
     /// In the catalog, a manager of the group that enrolled this person revokes her.
     EndPerson(PublicKey),
+    /// An owner gives or takes away a grant, in the project's first ring (rule W28).
+    Grant(Box<GrantChange>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -238,11 +241,13 @@ pub enum Condition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = false)]
 pub enum Right {
-    Read = 1,
-    Write = 2,
-    Own = 3,
+    Read = 2,
+    Write = 3,
+    Own = 4,
     /// A recovery key's grant, which allows [`Op::Recover`] and nothing else. A lookup of a user's right never gives it.
     Recover = 0,
+    /// She may add files where her [grants](crate::grant) say, and read nothing.
+    Add = 1,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -420,7 +425,9 @@ impl Op {
             Self::After(_) | Self::Recover { .. } => Ruleset::FOURTH..=Ruleset::NEWEST,
             Self::Provided(_) | Self::ClearName(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             Self::ConfirmMembers { .. } | Self::ConfirmPlainProjects(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
-            Self::AddDevice(_) | Self::EndDevice(_) | Self::EndPerson(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
+            Self::AddDevice(_) | Self::EndDevice(_) | Self::EndPerson(_) | Self::Grant(_) => {
+                Ruleset::FOURTH..=Ruleset::NEWEST
+            }
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }

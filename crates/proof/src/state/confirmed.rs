@@ -51,16 +51,19 @@ pub(super) fn is_suspended(
     user: &PublicKey,
 ) -> Result<bool, MissingNode> {
     Ok(!is_confirmed(map, project)?
-        && matches!(rights::right(map, project, user)?, Some(Right::Read | Right::Write)))
+        && matches!(rights::right(map, project, user)?, Some(Right::Add | Right::Read | Right::Write)))
 }
 
-/// The right that the user may use now.
+/// The right that the user may use now, if she may read. ⚠ Servers answer whoever has one.
 pub(super) fn usable_right(
     map: &mut impl Entries,
     project: ProjectId,
     user: &PublicKey,
 ) -> Result<Option<Right>, MissingNode> {
-    if is_suspended(map, project, user)? { Ok(None) } else { rights::right(map, project, user) }
+    if is_suspended(map, project, user)? {
+        return Ok(None);
+    }
+    Ok(rights::right(map, project, user)?.filter(|right| *right >= Right::Read))
 }
 
 impl State {

@@ -11,6 +11,7 @@ mod earlier;
 mod expired;
 mod feed;
 mod first_rules;
+mod grants;
 mod halves;
 mod kept;
 mod keyring;
@@ -138,16 +139,16 @@ impl State {
             .get_or(project, || self.0.reader().get(schema::RING, &crate::encode(&Note::Founder(project))))
     }
 
-    /// Whether the user may write to the project. In the catalog, an enrolled user's devices may, to found projects.
+    /// Whether the user may write to the project, or add to some of it. In the catalog, an enrolled user's devices may, to found projects.
     pub fn is_writer(&self, project: ProjectId, user: &PublicKey) -> Result<bool, MissingNode> {
         if project != ProjectId::CATALOG {
-            return Ok(self.right(project, user)? >= Some(Right::Write));
+            return Ok(self.right(project, user)? >= Some(Right::Write) || self.may_add(project, user)?);
         }
         let record = |key: &Key| Ok(self.latest(key)?.and_then(|it| Record::from_metadata(&it.metadata)));
         Ok(person_acting(*user, record)?.is_some())
     }
 
-    /// The user's right in the project. `None` if the user has no right or is revoked, if the right is suspended
+    /// The user's right in the project. `None` if the user may not read or is revoked, if the right is suspended
     /// (rule W24), or if there is no such project. Anyone may read the catalog.
     pub fn right(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
         self.1

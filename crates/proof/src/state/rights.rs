@@ -54,14 +54,28 @@ pub(super) fn right_while_open(
     let grants = section(project, Part::Rights);
     let mut right = map.entry(&grants, &user.0)?;
     if right < Some(Right::Write) {
-        let groups: Groups = long_values::get(map, MEMBERSHIPS, &user.0)?.unwrap_or_default();
-        let since = if groups.is_empty() { None } else { map.entry(WATERMARKS, MEMBERS_SINCE)? };
-        for (group, _) in groups.iter().filter(|(_, known)| known.is_member && since <= Some(known.shown_in))
-        {
+        for group in groups_of(map, &user)? {
             right = right.max(map.entry(&grants, &group.0)?.min(Some(Right::Write)));
         }
     }
     Ok(right.filter(|right| *right != Right::Recover))
+}
+
+/// The keys under which the project may have given this one something: her person's, and her groups'.
+pub(super) fn names_of(
+    map: &mut impl Entries,
+    project: ProjectId,
+    key: &PublicKey,
+) -> Result<Vec<PublicKey>, MissingNode> {
+    let Some(user) = keys::acts_as(map, project, key)? else { return Ok(Vec::new()) };
+    Ok([vec![user], groups_of(map, &user)?].concat())
+}
+
+fn groups_of(map: &mut impl Entries, user: &PublicKey) -> Result<Vec<PublicKey>, MissingNode> {
+    let mut groups: Groups = long_values::get(map, MEMBERSHIPS, &user.0)?.unwrap_or_default();
+    let since = if groups.is_empty() { None } else { map.entry(WATERMARKS, MEMBERS_SINCE)? };
+    groups.retain(|_, known| known.is_member && since <= Some(known.shown_in));
+    Ok(groups.into_keys().collect())
 }
 
 impl Changes {

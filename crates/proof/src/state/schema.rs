@@ -37,6 +37,8 @@
 //! | a project's snapshots | 2, a removed snapshot's name | nothing |
 //! | a project's snapshots | 3, name, 0, folder | `Cited` |
 //! | a project's publications | nothing | every open `Publication` |
+//! | a project's grants | user | her grants, and their `GrantsEnd` |
+//! | ends of grants | last loss, when it is due, project, user | `GrantsEnd` |
 //! | chores | when it is due, project, kind | `Chore` |
 //! | sweeps | when it is due, project | `Sweep` |
 //! | calls | period, hash of author, file and token | `Effect` |
@@ -75,6 +77,7 @@ pub(super) const LOST_REMOVALS: &[u8] = &[10];
 pub(super) const TERMS: &[u8] = &[11];
 pub(super) const REGISTER: &[u8] = &[12];
 pub(super) const CHORES: &[u8] = &[13];
+pub(super) const GRANT_ENDS: &[u8] = &[14];
 
 /// Keys in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";
@@ -118,6 +121,7 @@ pub(super) enum Part {
     Publications = 15,
     Overlaps = 16,
     Erasures = 17,
+    Grants = 18,
 }
 
 /// The parts whose values are versions, in the order in which the collector walks them. A version moves only to a later

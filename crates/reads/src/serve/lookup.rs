@@ -2,7 +2,6 @@
 
 use keel_machine::Snapshot;
 use keel_machine::admission::KnownUser;
-use keel_proof::catalog::{Record, user_key};
 use keel_proof::content::{ChunkId, Slice};
 use keel_proof::map::MissingNode;
 use keel_proof::state::Mark;
@@ -140,9 +139,7 @@ fn is_known(snapshot: &Snapshot, read: &Read) -> Result<bool, MissingNode> {
 }
 
 pub fn is_enrolled(catalog: &Snapshot, user: &PublicKey) -> Result<bool, MissingNode> {
-    let enrolment = catalog.state.latest(&user_key(user))?;
-    let record = enrolment.and_then(|version| Record::from_metadata(&version.metadata));
-    Ok(matches!(record, Some(Record::User(user)) if !user.revoked))
+    catalog.state.is_writer(ProjectId::CATALOG, user)
 }
 
 /// The answer to `user`, if she may not read the project.

@@ -127,6 +127,12 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
                         td { (person(&member.who, target.keel().person())) }
                         td {
                             span.tag { (label(member)) }
+                            @for grant in &member.grants {
+                                div.faint {
+                                    @if grant.right == Right::Add { "May add files to " (parts::name(&format!("/{}", grant.folder))) }
+                                    @if let Some(until) = grant.until { " until " (parts::time(until)) }
+                                }
+                            }
                             @if let Some(right) = by_group.get(&member.who.key) {
                                 div.warn { "And a " (parts::right(*right)) ", as a member of a group." }
                             }

@@ -145,6 +145,12 @@ fn requests(pins: &mut Pins) {
         Op::AddDevice(device()),
         Op::EndDevice(USER),
         Op::EndPerson(USER),
+        Op::Grant(Box::new(grant::GrantChange {
+            who: USER,
+            folder: "path/".into(),
+            right: Some(Right::Add),
+            until: Some(TIME),
+        })),
     ]);
     pins.variants([Guard::Path("path".into(), Condition::Absent), Guard::NothingBelow("path".into())]);
     pins.variants([Names::Any, Names::Tree, Names::Cleared(Stamp(1))]);
@@ -225,6 +231,7 @@ fn requests(pins: &mut Pins) {
         })),
         Query::IsConfirmed(key()),
         Query::IsSuspended(PROJECT, USER),
+        Query::Grants { key: Key::new(PROJECT, "path"), from: USER },
     ]);
     pins.structure(keel_proof::state::Loss {
         era: keel_proof::Era(3),
@@ -409,7 +416,7 @@ fn state(pins: &mut Pins) {
     pins.structure(Limits { split_by_name: true, ..Limits::default() });
     pins.structure(Split { ring: RING, range: range(), at: None, by_name: true, expires: TIME });
     pins.structure(Takeover { order: HASH, owner: USER, time: TIME });
-    pins.variants([Right::Read, Right::Write, Right::Own, Right::Recover]);
+    pins.variants([Right::Read, Right::Write, Right::Own, Right::Recover, Right::Add]);
     pins.variants([
         Outcome::Saved(NUMBER),
         Outcome::Conflict { latest: NUMBER, live: true },

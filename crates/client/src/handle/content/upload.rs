@@ -15,9 +15,7 @@ use futures_util::{FutureExt, StreamExt};
 use keel_proof::call::Action;
 use keel_proof::content::{CHUNK_BYTES, CommonStart, Content};
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::{
-    Blob, Condition, Key, Ledger, Metadata, Op, ProjectId, Receipt, Refusal, RequestKey, Right, Time,
-};
+use keel_proof::{Blob, Condition, Key, Ledger, Metadata, Op, ProjectId, Receipt, Refusal, RequestKey, Time};
 use keel_wire::reply::Declined;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::watch;
@@ -191,18 +189,6 @@ impl User {
             return Error::Refused(refusal);
         }
         std::future::pending().await
-    }
-
-    /// Why the user may not write this file, if a fresh read proves that.
-    async fn refusal_to_write(&self, key: &Key) -> Result<Option<Refusal>, Error> {
-        let right = self.right(key.project, Recency::Fresh).await?;
-        if right < Some(Right::Write) {
-            return Ok(Some(Refusal::Denied));
-        }
-        if right == Some(Right::Write) && !self.is_confirmed_at(key, Recency::Fresh).await?.value {
-            return Ok(Some(Refusal::Unconfirmed));
-        }
-        Ok(None)
     }
 
     /// Stages a local file, and feeds its bytes to `md5`. A file that changes or vanishes meanwhile is an error,

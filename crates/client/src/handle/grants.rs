@@ -1,0 +1,56 @@
+//! Rights that are limited to adding files, or in time (rule W28).
+
+use keel_proof::grant::{Grant, GrantChange};
+use keel_proof::{Found, Invalid, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right};
+
+use super::{PlaceOfRight, User};
+use crate::{Certified, Error, Recency};
+
+impl User {
+    /// As an owner, gives or takes away one grant, in all the project's rings.
+    pub async fn grant(&self, project: ProjectId, change: GrantChange) -> Result<Certified<Outcome>, Error> {
+        change.check().map_err(Error::Invalid)?;
+        if project.is_private() {
+            let why = "a private project has one key, so a right in it is for all its files, and has no end";
+            return Err(Error::Invalid(Invalid::Malformed(why)));
+        }
+        let decided = self.decide(project, Op::Grant(Box::new(change.clone()))).await?;
+        let mut made = Vec::new();
+        // It has taken the place of her lasting right, which a recovery could bring back.
+        if decided.value.is_applied() && change.folder.is_empty() {
+            made.push((change.who, change.right));
+        }
+        let noted = self.note_rights(PlaceOfRight::Project(project), made, &decided.certificate.header).await;
+        self.await_decision(project, &decided).await?;
+        noted.map(|()| decided)
+    }
+
+    /// The grants in the ring that holds this key, each with its holder.
+    pub async fn grants_at(&self, key: &Key, recency: Recency) -> Result<Vec<(PublicKey, Grant)>, Error> {
+        let mut all = Vec::new();
+        let mut page = Some(PublicKey([0; 32]));
+        while let Some(from) = page {
+            let (reading, _) = self.ask(key, Query::Grants { key: key.clone(), from }, None, recency).await?;
+            let Found::Grants { grants, next } = reading.found else { unreachable!("grants were looked up") };
+            all.extend(grants);
+            page = next;
+        }
+        Ok(all)
+    }
+
+    /// Why the user may not save this file, if a fresh read proves that. Otherwise its ring decides.
+    pub(super) async fn refusal_to_write(&self, key: &Key) -> Result<Option<Refusal>, Error> {
+        let right = self.right(key.project, Recency::Fresh).await?;
+        if right.is_some_and(|it| it != Right::Own) && !self.is_confirmed_at(key, Recency::Fresh).await?.value
+        {
+            return Ok(Some(Refusal::Unconfirmed));
+        }
+        let may_be_allowed = match right {
+            Some(Right::Read) => {
+                self.grants_at(key, Recency::Fresh).await?.iter().any(|(_, grant)| grant.lets_add(&key.path))
+            }
+            right => right.is_some(),
+        };
+        Ok(if may_be_allowed { None } else { Some(Refusal::Denied) })
+    }
+}

@@ -1,0 +1,148 @@
+//! Rule W28: rights that are limited to adding files, or in time.
+//!
+//! A grant shows in its holder's [`Right`] too, so whatever reads, lists or suspends rights needs to know nothing of it. The ring
+//! takes it away in the first block at or after its end, before any entry.
+
+use std::collections::BTreeMap;
+
+use keel_proof::call::Action;
+use keel_proof::grant::{Grant, GrantChange, MOST_GRANTS, OWN_FOR};
+use keel_proof::map::MissingNode;
+use keel_proof::{Condition, Op, ProjectId, PublicKey, Refusal, Request, Right, Time};
+
+use crate::execution::{Execution, Step, Stop, require};
+use crate::files::{holds, is_live};
+
+/// The most members whose grants end in one block. Any more end in the next second.
+const ENDS_AT_ONCE: usize = 4096;
+
+/// All that one user or group has in a project.
+#[derive(Clone, Default)]
+pub(crate) struct Holding {
+    /// Her right in the whole project, unless that is a grant. Only this is in a split project's checksum, since each ring ends
+    /// grants in its own time.
+    pub lasting: Option<Right>,
+    pub grants: Vec<Grant>,
+}
+
+impl Holding {
+    /// What is left once an owner has set her right in the whole project. With none, she keeps no folder either.
+    pub fn with_right(mut self, right: Option<Right>) -> Self {
+        self.grants.retain(|grant| right.is_some() && !grant.folder.is_empty());
+        Self { lasting: right.filter(|right| *right != Right::Add), ..self }
+    }
+
+    pub fn right(&self) -> Option<Right> {
+        self.lasting.or(self.grants.iter().map(|grant| grant.right).max())
+    }
+}
+
+impl Execution {
+    pub(crate) fn holding(&self, project: ProjectId, who: &PublicKey) -> Result<Holding, MissingNode> {
+        let grants = self.state.grants_of(project, who)?;
+        let is_granted = grants.iter().any(|grant| grant.folder.is_empty());
+        let lasting = self.state.grant(project, who)?.filter(|right| *right != Right::Add && !is_granted);
+        Ok(Holding { lasting, grants })
+    }
+
+    /// The first ring's side.
+    pub(crate) fn grant(&mut self, request: &Request, change: &GrantChange) -> Step {
+        self.authorize_decision(request)?;
+        require(change.until.is_none_or(|until| until > self.time), Refusal::Outdated)?;
+        self.record_grant(request, change, self.time)
+    }
+
+    /// What every ring of the project does. A later ring may come to it after its end.
+    pub(crate) fn record_grant(&mut self, request: &Request, change: &GrantChange, at: Time) -> Step {
+        let project = request.key.project;
+        let GrantChange { who, folder, right, until } = change.clone();
+        require(!project.is_private() && change.check().is_ok(), Refusal::Invalid)?;
+        self.refuse_revoked(project, &[(who, right)])?;
+        let mut holding = self.holding(project, &who)?;
+        holding.grants.retain(|grant| grant.folder != folder);
+        if folder.is_empty() {
+            holding.lasting = None;
+        }
+        if let Some(right) = right.filter(|_| until.is_none_or(|until| until > self.time)) {
+            holding.grants.push(Grant { folder, right, until, by: self.member_behind(request)?, at });
+        }
+        require(holding.grants.len() <= MOST_GRANTS, Refusal::Quota)?;
+        self.assign(project, BTreeMap::from([(who, holding)]))?;
+        self.has_changed_project = true;
+        Ok(())
+    }
+
+    /// Takes away the grants whose time has come, and those that were given before a recovery that may have lost a withdrawal.
+    pub(crate) fn end_grants(&mut self) -> Result<(), MissingNode> {
+        let (loss, now) = (self.state.last_loss()?, self.time);
+        for end in self.state.ended_grants(now, ENDS_AT_ONCE)? {
+            self.state.remove_grants_end(&end)?;
+            if self.rules.committee.range.meets(end.project) {
+                let stays = |grant: &Grant| end.loss == loss && grant.until.is_none_or(|until| until > now);
+                self.keep_grants(end.project, end.who, stays)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// In a later ring, when the project's first may have lost a withdrawal.
+    pub(crate) fn void_grants(&mut self, project: ProjectId) -> Result<(), MissingNode> {
+        self.state
+            .grantees(project)?
+            .into_iter()
+            .try_for_each(|who| self.keep_grants(project, who, |_| false))
+    }
+
+    /// ⚠ A confirmation must not open a project while void grants still wait in the queue.
+    pub(crate) fn require_no_void_grants(&self) -> Step {
+        require(self.state.ended_grants(Time(0), 1)?.is_empty(), Refusal::Provisional)
+    }
+
+    fn keep_grants(
+        &mut self,
+        project: ProjectId,
+        who: PublicKey,
+        stays: impl FnMut(&Grant) -> bool,
+    ) -> Result<(), MissingNode> {
+        let mut holding = self.holding(project, &who)?;
+        holding.grants.retain(stays);
+        match self.assign(project, BTreeMap::from([(who, holding)])) {
+            Err(Stop::Missing(node)) => Err(node),
+            // Only a project that has been erased has no owner, and it has no grants.
+            Ok(()) | Err(Stop::Refused(_)) => Ok(()),
+        }
+    }
+
+    /// Whether the request's author may make it by a grant to add. ⚠ An operation that is not listed needs the right to write.
+    pub(crate) fn is_an_addition(&self, request: &Request) -> Step<bool> {
+        let grants = self.state.grants_usable_by(request.key.project, &request.author)?;
+        let may_add = |path: &str| grants.iter().any(|grant| grant.lets_add(path));
+        if let Op::Provided(provided) = &request.op
+            && !provided.guards.iter().all(|guard| may_add(guard.path()))
+        {
+            return Ok(false);
+        }
+        let condition = match request.op.plain() {
+            Op::ClearName(path) => return Ok(may_add(path)),
+            Op::Save { condition, .. } => *condition,
+            Op::Call(call) => match &call.action {
+                Action::Save { condition, .. } | Action::CompleteFromPart { condition, .. } => *condition,
+                Action::BeginUpload { .. } | Action::SavePart { .. } | Action::AbortUpload(_) => {
+                    return Ok(may_add(&request.key.path));
+                }
+                Action::Recall | Action::Cancel => return Ok(may_add(&request.key.path)),
+                _ => return Ok(false),
+            },
+            _ => return Ok(false),
+        };
+        Ok(may_add(&request.key.path) && self.replaces_only_her_own(request, condition)?)
+    }
+
+    fn replaces_only_her_own(&self, request: &Request, condition: Condition) -> Step<bool> {
+        let latest = self.state.latest(&request.key)?;
+        let would_replace = is_live(latest.as_ref()) && holds(condition, latest.as_ref());
+        let Some(latest) = latest.filter(|_| would_replace) else { return Ok(true) };
+        let age = self.timeline.latest_since(latest.time, self.time).since(latest.time);
+        Ok(age < OWN_FOR && self.state.person_of(&latest.author)? == self.member_behind(request)?)
+    }
+}

@@ -1,0 +1,174 @@
+//! Rule W28: rights that are limited to adding files, or in time.
+
+use std::time::Duration;
+
+use keel_proof::call::{Action, Call};
+use keel_proof::grant::{GrantChange, MOST_GRANTS, OWN_FOR};
+use keel_proof::provided::Guard;
+use keel_proof::*;
+
+use crate::ring::*;
+
+const OTHER: u32 = 32;
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn change(who: u32, folder: &str, right: Option<Right>, until: Option<Time>) -> Op {
+    Op::Grant(Box::new(GrantChange { who: public(who), folder: folder.into(), right, until }))
+}
+
+fn share(who: u32, right: Option<Right>) -> Op {
+    Op::Share { grants: vec![(public(who), right)] }
+}
+
+impl Ring {
+    fn give(&mut self, who: u32, folder: &str, right: Right, lasts: Option<Duration>) {
+        let until = lasts.map(|span| Time((self.time + span).0 / 1_000_000 * 1_000_000));
+        assert_eq!(self.run(OWNER, file(""), change(who, folder, Some(right), until)), DONE);
+    }
+
+    fn deposit(&mut self, author: u32, path: &str) -> Outcome {
+        self.run(author, file(path), save(Condition::Always, path.as_bytes()))
+    }
+
+    /// Her right as a proof shows it.
+    fn shown(&self, who: u32) -> Option<Right> {
+        match self
+            .tip
+            .state
+            .prove(&self.tip.header.range, &Query::Right(project().id, public(who)))
+            .unwrap()
+            .0
+        {
+            Found::Right(right) => right,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn pass(&mut self, span: Duration) {
+        self.wait(span);
+        self.idle(1);
+    }
+}
+
+fn halves() -> [Ring; 2] {
+    let mut first = Ring::with_project();
+    assert_eq!(first.split(Some("m")), DONE);
+    let second = first.child_ring();
+    [first, second]
+}
+
+#[test]
+fn w28_whoever_may_add_creates_in_her_folder_and_does_nothing_else() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.deposit(OWNER, "raw/theirs"), saved(1));
+    ring.give(GUEST, "raw/", Right::Add, None);
+    assert_eq!(
+        (ring.shown(GUEST), ring.tip.state.right(project().id, &public(GUEST))),
+        (Some(Right::Add), Ok(None))
+    );
+    assert_eq!(
+        ["raw/a", "raw/a", "raw/b/c"].map(|path| ring.deposit(GUEST, path)),
+        [saved(1), saved(2), saved(1)]
+    );
+    assert_eq!(["raw/theirs", "raw", "rawer/a", "a"].map(|path| ring.deposit(GUEST, path)), [DENIED; 4]);
+    let conflict = Outcome::Conflict { latest: VersionNumber(1), live: true };
+    assert_eq!(ring.run(GUEST, file("raw/theirs"), save(Condition::Absent, b"")), conflict);
+    assert_eq!(ring.run(GUEST, file("raw/theirs"), save(Condition::Version(VersionNumber(1)), b"")), DENIED);
+
+    let call = |action| Op::Call(Box::new(Call { token: None, alias: None, action }));
+    let (content, metadata) = (content::Content::of_chunk(b""), Metadata::new());
+    let by_call = Action::Save { condition: Condition::Always, content, metadata, completes: None };
+    assert_eq!(ring.run(GUEST, file("raw/theirs"), call(by_call.clone())), DENIED);
+    assert!(ring.run(GUEST, file("raw/d"), call(by_call)).is_applied());
+    for op in [
+        Op::Delete { condition: Condition::Always },
+        call(Action::Delete { condition: Condition::Always }),
+        call(Action::RollBack { latest: VersionNumber(2), to: VersionNumber(1) }),
+        Op::Erase(VersionNumber(1)),
+        Op::BeginPublication,
+        Op::ClearName("secret".into()),
+        save(Condition::Always, b"").provided(vec![Guard::Path("secret".into(), Condition::Absent)]),
+    ] {
+        assert_eq!(ring.run(GUEST, file("raw/a"), op.clone()), DENIED, "{op:?}");
+    }
+    assert_eq!(ring.run(GUEST, file(""), change(OTHER, "raw/", Some(Right::Add), None)), DENIED);
+
+    ring.pass(OWN_FOR);
+    assert_eq!([ring.deposit(GUEST, "raw/a"), ring.deposit(GUEST, "raw/e")], [DENIED, saved(1)]);
+    assert_eq!(ring.run(OWNER, file(""), share(GUEST, None)), DONE);
+    assert_eq!((ring.deposit(GUEST, "raw/f"), ring.shown(GUEST)), (DENIED, None));
+}
+
+#[test]
+fn w28_a_grant_is_in_no_block_from_its_end_on_and_leaves_her_other_rights() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.run(OWNER, file(""), share(OTHER, Some(Right::Read))), DONE);
+    ring.give(OTHER, "raw/", Right::Add, Some(MINUTE));
+    assert_eq!(ring.run(OWNER, file(""), share(GUEST, Some(Right::Write))), DONE);
+    ring.give(GUEST, "", Right::Write, Some(MINUTE));
+    ring.give(GUEST, "raw/", Right::Add, Some(2 * MINUTE));
+    assert_eq!([ring.deposit(GUEST, "a"), ring.deposit(OTHER, "raw/a")], [saved(1); 2]);
+    ring.wait(MINUTE);
+    assert_eq!(
+        [ring.deposit(GUEST, "a"), ring.deposit(OTHER, "raw/b"), ring.deposit(GUEST, "raw/c")],
+        [DENIED, DENIED, saved(1)]
+    );
+    assert_eq!([GUEST, OTHER].map(|who| ring.shown(who)), [Some(Right::Add), Some(Right::Read)]);
+
+    // A lasting right takes the place of one that would end.
+    ring.give(OTHER, "", Right::Write, Some(MINUTE));
+    assert_eq!(ring.run(OWNER, file(""), share(OTHER, Some(Right::Read))), DONE);
+    ring.pass(MINUTE);
+    assert_eq!([GUEST, OTHER].map(|who| ring.shown(who)), [None, Some(Right::Read)]);
+}
+
+#[test]
+fn w28_a_ring_refuses_a_grant_that_it_could_not_keep_to() {
+    let mut ring = Ring::with_project();
+    let later = Some(Time((ring.time + MINUTE).0 / 1_000_000 * 1_000_000));
+    for op in [
+        change(GUEST, "raw/", Some(Right::Read), later),
+        change(GUEST, "raw", Some(Right::Add), None),
+        change(GUEST, "", Some(Right::Own), later),
+        change(OWNER, "", Some(Right::Write), later),
+    ] {
+        assert_eq!(ring.run(OWNER, file(""), op.clone()), INVALID, "{op:?}");
+    }
+    assert_eq!(ring.run(OWNER, file(""), change(GUEST, "", Some(Right::Read), Some(Time(0)))), OUTDATED);
+    (0..MOST_GRANTS).for_each(|number| ring.give(GUEST, &format!("{number}/"), Right::Add, None));
+    let one_more = change(GUEST, "raw/", Some(Right::Add), None);
+    assert_eq!(ring.run(OWNER, file(""), one_more), Outcome::Refused(Refusal::Quota));
+}
+
+#[test]
+fn w28_the_rings_of_a_split_project_agree_though_each_ends_a_grant_in_its_own_time() {
+    let [mut first, mut second] = halves();
+    assert_eq!(first.run(OWNER, file(""), share(GUEST, Some(Right::Write))), DONE);
+    first.give(GUEST, "", Right::Read, Some(MINUTE));
+    first.give(OTHER, "z/", Right::Add, None);
+    second.follow_log_of(&first);
+    assert_eq!((second.shown(GUEST), second.deposit(OTHER, "z/a")), (Some(Right::Read), saved(1)));
+    second.pass(2 * MINUTE);
+    first.give(OTHER, "", Right::Write, Some(MINUTE));
+    second.follow_log_of(&first);
+    assert_eq!([GUEST, OTHER].map(|who| second.shown(who)), [None, Some(Right::Add)]);
+    assert_eq!(second.watermark(), first.watermark());
+}
+
+#[test]
+fn w28_a_recovery_that_may_have_lost_a_withdrawal_voids_every_grant_in_every_ring() {
+    let [mut first, mut second] = halves();
+    assert_eq!(first.run(OWNER, file(""), share(OTHER, Some(Right::Read))), DONE);
+    first.give(OTHER, "z/", Right::Add, None);
+    first.give(GUEST, "", Right::Read, Some(OWN_FOR));
+    second.follow_log_of(&first);
+    first.idle(1);
+    first.recover_lossily();
+    second.follow_log_of(&first);
+    for (ring, path) in [(&first, ""), (&second, "m")] {
+        assert_eq!([GUEST, OTHER].map(|who| ring.shown(who)), [None, Some(Right::Read)]);
+        let query = Query::Grants { key: file(path), from: PublicKey([0; 32]) };
+        let found = ring.tip.state.prove(&ring.tip.header.range, &query).unwrap().0;
+        assert_eq!(found, Found::Grants { grants: Vec::new(), next: None });
+    }
+}
