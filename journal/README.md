@@ -11,6 +11,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Overload and pacing](overload-and-pacing.md): why honest leaders were deposed (both superseded by the next)
 - [A leader on a full link](a-leader-on-a-full-link.md): witnesses, retries by id, and a window sized by delay
 - [Pacing by what TCP delivers](pacing-by-what-tcp-delivers.md): why real links deposed leaders, and each mechanism switched off in turn
+- [One fair rate](one-fair-rate.md): why every member names it, what stamps can prove, and the first second of a crowd
 - [Credit](credit.md): one model in place of the timers between a caller and a block
 - [Crowds and floods](crowds-and-floods.md): evicted newcomers, turns charged for a lost core, why a crowd is not refused, and a window that feeds itself
 - [An overloaded narrow link](an-overloaded-narrow-link.md): a loss that was a timeout, and why a slower pacer made each save dearer

@@ -2,8 +2,7 @@
 
 **Decided:** a member holds about a second of what its ring has lately certified, and refuses the rest before it checks a signature. A server also refuses a save
 that has waited half a second at its door. A client's credit follows f+1 members' refusals. A save carries its caller's patience.
-**Status:** holds for gateways when processors are the limit. [Thousands of separate clients, links and floods](#what-is-still-missed) miss their targets.
-**Code:** `machine/src/flow/credit/`, `machine/src/inbound/queue.rs`, `consensus/src/replica/intake.rs`, `client/src/core/save/update/credit.rs`.
+**Status:** replaced by [one fair rate](one-fair-rate.md). It held for gateways when processors were the limit. [Thousands of separate clients, links and floods](#what-is-still-missed) missed their targets.
 
 ## The problem
 

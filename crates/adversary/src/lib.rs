@@ -61,6 +61,8 @@ pub enum Attack {
     FalseBusy,
     /// Tells automatic balancing that every ring is overloaded, and that every honest primary is dead.
     FalseLoad,
+    /// Names this rate to every client, whatever the load. With zero it hides an overload.
+    FalseRate { weight_per_s: u32 },
     /// Answers clients promptly, and feeds other servers this late.
     SlowFeed { delay: Duration },
     /// Does all else promptly, and passes uploads on to other members this late.

@@ -234,7 +234,7 @@ impl Intake {
         let mine: usize =
             self.offers.iter().filter(|it| it.upload.user == offer.upload.user).map(hashes).sum();
         if mine >= OFFERED.each || self.offers.iter().map(hashes).sum::<usize>() >= OFFERED.all {
-            return Err(Declined::BUSY);
+            return Err(Declined::Busy);
         }
         self.offers.push(offer);
         Ok(())
@@ -268,7 +268,7 @@ impl Intake {
         for chunk in wanted.into_iter().map(|hash| upload.chunk(hash)) {
             let mine = self.watches_by_user.get(&upload.user).copied().unwrap_or(0);
             if mine >= WATCHES.each || all >= WATCHES.all || !ctx.want(now, ring, chunk, source) {
-                return Err(Declined::BUSY);
+                return Err(Declined::Busy);
             }
             ctx.fetcher.expect(chunk);
             if let Entry::Vacant(watch) = self.watches.entry(chunk).or_default().entry(upload.client) {
@@ -318,7 +318,7 @@ impl Intake {
         if mine >= RECEIPT_REQUESTS.each
             || self.receipt_requests.len() + self.unsynced.len() >= RECEIPT_REQUESTS.all
         {
-            return Err(Declined::BUSY);
+            return Err(Declined::Busy);
         }
         let Upload { ring, project, .. } = *upload;
         let expires = ctx.receipt_end(ring);
@@ -436,7 +436,7 @@ impl Intake {
                 Err(_) if matches!(client.0, Peer::Server(_)) => {}
                 Err(failure) => out.push(client.reply(Reply::Declined(match failure {
                     Failure::Unavailable => Declined::NoContent,
-                    Failure::Busy => Declined::BUSY,
+                    Failure::Busy => Declined::Busy,
                     Failure::Full => Declined::Full,
                     Failure::OverQuota => Declined::OverQuota,
                     Failure::Malformed(why) => ctx.seats.invalid(request.gathering.ring, why),

@@ -171,7 +171,7 @@ impl ChunkServer {
             | Event::Counted(..)
             | Event::Introduced(_)
             | Event::Tick(_)
-            | Event::Crowd(_)
+            | Event::Stamps(_)
             | Event::Hurry
             | Event::Stop => {}
             Event::Doubts(_)

@@ -232,6 +232,9 @@ impl Driver {
         }
         let up = match event {
             LinkEvent::Message(Message::Reply(tag, reply)) => return self.receive(server, tag, reply),
+            LinkEvent::Down(LinkError::Idle) if lane == Lane::Batches => {
+                return self.step(|state, now, _| state.core.on_closed(now, server));
+            }
             LinkEvent::Message(_) | LinkEvent::Down(LinkError::Idle) => return,
             LinkEvent::Up => true,
             LinkEvent::Down(why) => {

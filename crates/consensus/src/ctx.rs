@@ -12,12 +12,13 @@ use keel_machine::{
 };
 use keel_proof::{Hash, Invalid, OfferedKey, RingId, ServerId, encode};
 use keel_wire::consensus::{Echo, ToConsensus, ToMember};
-use keel_wire::reply::{Reply, Wait};
+use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
 use crate::blocks::orphans::ORPHAN_BYTES;
 use crate::fences::Fences;
 use crate::pacemaker::{MeasuredDelay, Throughput};
+use crate::rate::FairRate;
 use crate::signer::batch_signer::BatchSigner;
 use crate::signer::keyring::Keyring;
 use crate::wal::record::{Record, ReplicaRecord};
@@ -55,7 +56,7 @@ pub(crate) struct Ctx<'a> {
     pub liars: &'a mut BanList,
     pub suspects: &'a mut BanList,
     pub tick: Tick,
-    pub crowd: Option<Wait>,
+    pub rate: &'a mut FairRate,
     pub prefetcher: &'a mut Prefetcher<Prefetching>,
     pub offload_weight: usize,
     pub orphan_bytes: usize,
@@ -80,8 +81,7 @@ pub(crate) struct Shared {
     suspects: BanList,
     /// As the driver last told us.
     pub tick: Tick,
-    /// What to tell clients while a crowd of them waits to be read, and until when.
-    pub crowd: (Wait, Instant),
+    pub rate: FairRate,
     pub prefetcher: Prefetcher<Prefetching>,
     pub offload_weight: usize,
     pub orphan_bytes: usize,
@@ -108,7 +108,7 @@ impl Shared {
             liars: BanList::default(),
             suspects: BanList::default(),
             tick: Tick::default(),
-            crowd: Default::default(),
+            rate: FairRate::default(),
             prefetcher: Prefetcher::default(),
             offload_weight: OFFLOAD_WEIGHT,
             orphan_bytes: ORPHAN_BYTES,
@@ -131,7 +131,7 @@ impl Shared {
             liars: &mut self.liars,
             suspects: &mut self.suspects,
             tick: self.tick,
-            crowd: (now.instant < self.crowd.1).then_some(self.crowd.0),
+            rate: &mut self.rate,
             prefetcher: &mut self.prefetcher,
             offload_weight: self.offload_weight.saturating_mul(self.tick.patience()),
             orphan_bytes: self.orphan_bytes,

@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use keel_machine::flow::credit::QUEUE_TIME;
 use keel_machine::{
     Action, Context, Event, Input, Instant, Machine, Notice, Now, Part, Peer, RareEvent, Recovered, Write,
 };
@@ -213,7 +212,7 @@ impl Consensus {
     fn on_message(&mut self, now: Now, from: Peer, message: ToConsensus, out: &mut Vec<Action>) {
         let ctx = &mut self.shared.ctx(now, out);
         match (from, message) {
-            (Peer::Client(link), ToConsensus::Submit { reply_to, update, intent, patience_ms }) => {
+            (Peer::Client(link), ToConsensus::Submit { reply_to, update, intent, patience_ms, .. }) => {
                 match self.replicas.get_mut(reply_to.ring) {
                     Some(replica) => replica.on_submit(ctx, link, reply_to, update, intent, patience_ms),
                     None => ctx.reply(link, reply_to.tag, NOT_HERE),
@@ -315,7 +314,7 @@ impl Consensus {
             }
             Event::Doubts(doubts) => self.doubts = doubts,
             Event::Tick(tick) => self.shared.tick = tick,
-            Event::Crowd(wait) => self.shared.crowd = (wait, now.instant + QUEUE_TIME),
+            Event::Stamps(lateness) => ctx.rate.on_stamps(now.instant, lateness),
             Event::Hurry => {
                 self.replicas.count_votes(ctx);
                 self.start_child_rings(now, out);
@@ -389,6 +388,7 @@ impl Consensus {
         for replica in self.replicas.iter_mut() {
             replica.tick(ctx);
         }
+        ctx.rate.adjust(now.instant, ctx.out);
         self.replicas.pass_on_child_starts(ctx, &mut self.checkpoints.child_states);
         self.replicas.set_displaced_aside(ctx);
         self.checkpoints.tick(ctx, &self.replicas);
@@ -465,6 +465,7 @@ impl Machine for Consensus {
                 let is_theirs =
                     |work: &_| matches!(work, Prefetching::Message(from, ..) if *from == Peer::Client(link));
                 self.shared.prefetcher.cancel(is_theirs);
+                self.shared.rate.on_gone(link);
                 self.replicas.iter_mut().for_each(|replica| replica.on_gone(link));
             }
             Input::Event(event) => self.on_event(now, event, out),

@@ -35,6 +35,7 @@ mod host;
 mod pacemaker;
 mod pbft;
 mod pool;
+mod rate;
 mod replica;
 mod replicas;
 mod report;

@@ -78,11 +78,6 @@ impl<Item> Backlog<Item> {
         self.0.is_empty()
     }
 
-    /// When the oldest message came.
-    pub fn since(&self) -> Option<Instant> {
-        self.0.front().map(|waiting| waiting.arrived)
-    }
-
     pub fn oldest(&self) -> Option<&Item> {
         self.0.front().map(|waiting| &waiting.item)
     }

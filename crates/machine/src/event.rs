@@ -10,7 +10,6 @@ use keel_proof::{
 use keel_proof::{EpochChange, Header, Height, PublicKey, Verified, View};
 use keel_wire::Tag;
 use keel_wire::admin::{Copying, Doubt, Inventory};
-use keel_wire::reply::Wait;
 
 use crate::peer::KnownUser;
 use crate::{Context, Instant, Link, Peer, RareEvent, Tick};
@@ -135,8 +134,8 @@ pub enum Event {
     Stop,
     /// The driver to a part: the server's tick has changed. It is zero at first.
     Tick(Tick),
-    /// The driver to consensus, twice a second: many clients' updates wait long to be read. This is what to tell them.
-    Crowd(Wait),
+    /// The driver to consensus: clients' updates come late, or far more than usual come (rule L10).
+    Stamps(crate::inbound::stamps::Lateness),
     /// A busy driver to consensus, before a poll: answer and propose now, so that neither waits for the execution of other
     /// leaders' blocks. Without this event, the poll does both.
     Hurry,
@@ -178,8 +177,6 @@ pub enum Notice {
     Recognised { link: Link, user: KnownUser },
     /// The catalog has revoked these keys.
     Revoked(Vec<PublicKey>),
-    /// A ring that is short of room has made room for this many requests. `None` once it is short no longer.
-    Room(RingId, Option<usize>),
     /// Another member could not show a chunk that it must keep. Its disk may be to blame.
     FailedChallenge(RingId, ServerId),
     /// This member began a view. It may not be allowed to vote yet, for example while it catches up.

@@ -63,7 +63,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     links.iter().for_each(|link| link.warm());
     for (count, link) in (0..rate * seconds).zip(links.iter().cycle()) {
         std::thread::sleep((start + Duration::from_secs(count) / rate as u32).duration_since(Instant::now()));
-        link.send(&Message::Reply(Tag(start.elapsed().as_nanos() as u64), Reply::Declined(Declined::BUSY)));
+        link.send(&Message::Reply(Tag(start.elapsed().as_nanos() as u64), Reply::Declined(Declined::Busy)));
     }
     std::thread::sleep(2 * one_way + WARM_UP);
 

@@ -14,8 +14,6 @@ pub struct Arrival {
     pub wire_bytes: usize,
     /// See [`Message::memory_bytes`].
     pub memory_bytes: usize,
-    /// For how long its connection has had something unread. The message has waited no longer.
-    pub unread_for: Duration,
 }
 
 /// A message that the inbox cannot take yet. Its connection is not read until the inbox has taken it, and the

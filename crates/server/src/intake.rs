@@ -4,17 +4,17 @@
 use std::sync::Arc;
 
 use keel_machine::admission::{Account, Refusal};
-use keel_machine::{Action, Link, Part, Peer};
+use keel_machine::{Link, Part, Peer};
 use keel_net::{Arrival, Deferred, Inbox};
 
 use crate::world::World;
-use keel_machine::inbound::queue::{Content, Payer, Queue, Size};
+use keel_machine::inbound::queue::{Content, Payer, Size};
 
 pub(crate) struct Intake(pub Arc<World>);
 
 impl Inbox for Intake {
     fn deliver(&self, arrival: Arrival) -> Option<Deferred> {
-        let Arrival { from: peer, ref message, wire_bytes, memory_bytes, unread_for } = arrival;
+        let Arrival { from: peer, ref message, wire_bytes, memory_bytes } = arrival;
         let (world, size) = (&self.0, Size::new(message.lane(), wire_bytes, memory_bytes));
         // A reply has no part, and admission refuses it, so the default does not matter.
         let part = Part::handling(message, || world.parts.get(Part::Chunks).is_some());
@@ -22,14 +22,6 @@ impl Inbox for Intake {
         let (mut admission, inputs) = (world.admission.lock(), world.parts.get(part));
         let account = admission.payer(now, peer, message, wire_bytes);
         let payer = Payer { peer, account, is_limited: admission.is_limited(now, account) };
-        if Queue::may_refuse(payer, message)
-            && let Some(refusal) =
-                inputs.and_then(|it| it.queue.lock().refusal(now, payer, message, unread_for))
-        {
-            drop(admission);
-            world.perform(part, Action::Send(peer, refusal));
-            return None;
-        }
         let wait = Some(admission.opens(account).since(now)).filter(|wait| !wait.is_zero());
         if wait.is_some() || inputs.is_some_and(|inputs| !inputs.queue.lock().has_room(payer, size)) {
             return Some(Deferred { arrival, payer: account, wait });
@@ -38,7 +30,7 @@ impl Inbox for Intake {
             // Admission's lock keeps other threads from taking the room meanwhile.
             (Ok(()), Some(inputs)) => {
                 world.metrics.on_message(peer, message);
-                let content = if !admission.checks_ahead(message) {
+                let content = if message.users_entries().is_empty() {
                     Content::Ready(arrival.message)
                 } else {
                     let message = Arc::from(arrival.message);

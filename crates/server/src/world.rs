@@ -85,7 +85,7 @@ impl World {
                 self.propagation.set_catalog(epoch_chain, end_of_news)
             }
             Action::Notice(Notice::Kept(order)) => self.keep_order(order),
-            Action::Notice(Notice::Recognised { .. } | Notice::Revoked(_) | Notice::Room(..)) => {}
+            Action::Notice(Notice::Recognised { .. } | Notice::Revoked(_)) => {}
             Action::Notice(notice) => {
                 if matches!(notice, Notice::FirstVote(RingId::CATALOG, _)) {
                     self.balancing.start();

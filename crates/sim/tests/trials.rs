@@ -2,6 +2,9 @@
 //! `journal/a-leader-must-earn-its-place.md` and `journal/reading-past-bad-caches.md`. Then faults under a load that
 //! leaves little to spare: see `journal/bugs/K67.md`.
 
+#[path = "trials/rate.rs"]
+mod rate;
+
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
@@ -277,6 +280,7 @@ fn submit_once(sim: &mut Sim, to: &[ServerId], nonces: Range<u64>) {
                 update: delete.update(),
                 intent: Intent::Order,
                 patience_ms: u16::MAX,
+                sent_ms: 0,
             };
             sim.inject_from_user(0, *member, Message::Consensus(submit));
         }
@@ -298,8 +302,13 @@ fn a_writers_flood_of_half_a_link_delays_no_other_users_save_by_a_second() {
         for (nonce, member) in (0..).zip(sim.members(RING)) {
             let (now, file) = (START_TIME + sim.now(), sim.file("flood"));
             let update = session.prepare(now, nonce, file, op.clone(), bytes.clone()).unwrap().update();
-            let submit =
-                ToConsensus::Submit { reply_to, update, intent: Intent::Order, patience_ms: u16::MAX };
+            let submit = ToConsensus::Submit {
+                reply_to,
+                update,
+                intent: Intent::Order,
+                patience_ms: u16::MAX,
+                sent_ms: 0,
+            };
             sim.inject_from_user(0, member, Message::Consensus(submit));
         }
         if tick % 10 == 0 {

@@ -10,7 +10,7 @@ use keel_proof::{Condition, Key, Phase, RingId, ServerId};
 use keel_sim::{Ask, CallId, Capacity, Detail, NetworkFaults, Node, Processors, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
-use keel_wire::reply::{Declined, Reply};
+use keel_wire::reply::Reply;
 
 const RING: RingId = RingId(1);
 
@@ -510,14 +510,14 @@ fn a_save_that_an_overloaded_leader_kept_is_soon_asked_for_again_if_its_answer_i
     assert!(took < Duration::from_secs(3), "the save waited {took:?}");
 }
 
-/// A cluster whose users have saved until f+1 members refused each of them. The last of those saves has just ended.
+/// A cluster whose users have saved until f+1 members named a rate to each of them. The last of those saves has just ended.
 fn after_refusals(seed: u64, delay_ms: u64) -> Sim {
     let mut sim = Sim::new(seed, Shape::tolerating(1), Detail::Nothing);
     sim.run_for(Duration::from_secs(2));
     let refusals = Rc::new(RefCell::new(BTreeSet::new()));
     let noted = Rc::clone(&refusals);
     sim.lose(move |from, to, message| {
-        if matches!(message, Message::Reply(_, Reply::Declined(Declined::Busy(_)))) {
+        if matches!(message, Message::Reply(_, Reply::Rate { weight_per_s: 1.., .. })) {
             noted.borrow_mut().insert((to, from));
         }
         false

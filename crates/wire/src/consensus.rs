@@ -18,7 +18,8 @@ use crate::{Lane, Tag};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToConsensus {
     /// From a client: an update, with its content. Its caller waits for `patience_ms` more, and no queue keeps it longer.
-    Submit { reply_to: ReplyTo, update: Update, intent: Intent, patience_ms: u16 },
+    /// `sent_ms` is the client's own clock, which may wrap, and shows how late the update comes (rule L10).
+    Submit { reply_to: ReplyTo, update: Update, intent: Intent, patience_ms: u16, sent_ms: u32 },
     /// From a client: answer once this request has a certified outcome. With `early`, also send the
     /// commit vote as it is cast, so that a client with no member nearby can assemble the certificate.
     Await { reply_to: ReplyTo, request: RequestKey, early: bool },

@@ -5,8 +5,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Slice;
 use keel_proof::{
-    Answer, BatchSignature, Certificate, Epoch, EpochChange, Freshness, Hash, Header, Proof, Receipt, RingId,
-    Time, View,
+    Answer, BatchSignature, Certificate, Epoch, EpochChange, Freshness, Hash, Header, ProjectId, Proof,
+    Receipt, RingId, Time, View,
 };
 
 use crate::outcomes::Outcomes;
@@ -58,8 +58,12 @@ pub enum Reply {
     Crowded(RingId),
     /// The answers to several updates, each with its own tag. The reply's tag is ignored.
     Outcomes(Outcomes),
-    /// Advice: the sender holds the update, whose outcome will be late. It says that it is full only if a crowd waits for it.
-    Kept(Wait),
+    /// Advice: each user should send this project no more weight a second than this. Zero lifts the limit (rule L10).
+    Rate {
+        ring: RingId,
+        project: ProjectId,
+        weight_per_s: u32,
+    },
     /// The answer to `GetLayout`.
     Layout(Option<keel_proof::LayoutProof>),
     /// The answer to `GetKept`.
@@ -71,37 +75,9 @@ pub enum Reply {
     },
 }
 
-/// What a server that is short of room tells a client.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Wait {
-    retry_ms: u16,
-    full_ms: u16,
-}
-
 /// A time as messages carry it. One of over 65 s is cut to that.
 pub fn millis(time: Duration) -> u16 {
     time.as_millis().try_into().unwrap_or(u16::MAX)
-}
-
-impl Wait {
-    pub fn new(retry: Duration, full_for: Duration) -> Self {
-        Self { retry_ms: millis(retry), full_ms: millis(full_for) }
-    }
-
-    /// Asking the sender again is useless for this long.
-    pub fn retry(self) -> Duration {
-        Duration::from_millis(self.retry_ms.into())
-    }
-
-    /// How long the sender has been short of room.
-    pub fn full_for(self) -> Duration {
-        Duration::from_millis(self.full_ms.into())
-    }
-}
-
-impl Declined {
-    /// The refusal of a request that another server may take at once, such as a read.
-    pub const BUSY: Self = Self::Busy(Wait { retry_ms: 0, full_ms: 0 });
 }
 
 /// A server's reason for giving no answer. It is not proven, and is never a request's outcome.
@@ -109,7 +85,7 @@ impl Declined {
 pub enum Declined {
     /// The sender has no room, and has not kept the request.
     #[error("is busy")]
-    Busy(Wait),
+    Busy,
     /// It gives the time of the newest header that the server holds, if any.
     #[error("is behind the ring")]
     Behind(Option<Time>),

@@ -102,7 +102,13 @@ impl Congestion {
             ReplyTo { tag: Tag(0), ring, epoch: committee.epoch, mark: None },
             Update { entry, content: Default::default() },
         );
-        let submit = ToConsensus::Submit { reply_to, update, intent: Intent::Order, patience_ms: u16::MAX };
+        let submit = ToConsensus::Submit {
+            reply_to,
+            update,
+            intent: Intent::Order,
+            patience_ms: u16::MAX,
+            sent_ms: 0,
+        };
         ctx.own.for_machine.push((from, Message::Consensus(submit)));
         Some(())
     }

@@ -8,6 +8,7 @@ mod crowd_out;
 mod delay_queue;
 mod equivocate;
 mod false_load;
+mod false_rate;
 mod false_sizes;
 mod hide_stamps;
 mod lie;
@@ -30,6 +31,7 @@ pub(crate) fn behaviour(attack: Attack) -> Box<dyn Behaviour> {
         Attack::Starve => Box::new(withhold::Starve),
         Attack::FalseBusy => Box::new(withhold::FalseBusy),
         Attack::FalseLoad => Box::<false_load::FalseLoad>::default(),
+        Attack::FalseRate { weight_per_s } => Box::new(false_rate::FalseRate(weight_per_s)),
         Attack::SlowFeed { delay } => Box::new(withhold::Slow::new(Part::Reads, delay)),
         Attack::SlowRelay { delay } => Box::new(withhold::Slow::new(Part::Chunks, delay)),
         Attack::SlowLeader { delay } => Box::new(slow_leader::SlowLeader::new(delay)),

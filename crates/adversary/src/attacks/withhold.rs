@@ -7,7 +7,7 @@ use keel_proof::{Phase, PublicKey};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reads::ToReads;
-use keel_wire::reply::{Declined, Reply, Wait};
+use keel_wire::reply::{Declined, Reply};
 
 use super::delay_queue::DelayQueue;
 use super::messages::{between_members, drop_complaint_about_accomplice, update_in};
@@ -89,8 +89,7 @@ impl Behaviour for FalseBusy {
             }
             _ => return Some(message),
         };
-        let for_ever = Wait::new(Duration::MAX, Duration::MAX);
-        ctx.send(from, Message::Reply(tag, Reply::Declined(Declined::Busy(for_ever))));
+        ctx.send(from, Message::Reply(tag, Reply::Declined(Declined::Busy)));
         ctx.drop_message()
     }
 

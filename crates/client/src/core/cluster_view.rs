@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_machine::flow::BanList;
-use keel_machine::flow::credit::Credit;
 use keel_proof::{Certificate, Committee, Directory, Epoch, EpochChain, Hash, Invalid, Key, RingId};
 use keel_proof::{EpochChange, Header, Member, ProjectId, ServerId, SiteId, Verified, Verifier, View};
 
@@ -17,7 +16,7 @@ use super::read::overtaken::Overtaken;
 use super::read::proof_cache::ProofCache;
 use super::read::route::Route;
 use super::read::unpushed::Unpushed;
-use super::save::probes::Probes;
+use super::save::turns::{Turns, Word};
 use super::save::witnesses::Witnesses;
 use super::servers::Servers;
 use crate::{Error, FailureReport, ServerError};
@@ -53,14 +52,16 @@ pub struct ClusterView {
     pub may_push: bool,
     /// Whether the client's calls come from callers who know nothing of each other, so that many updates are not one copy.
     pub is_gateway: bool,
+    /// Whether an update has waited for seconds for its turn under a rate.
+    pub has_waited_for_a_rate: bool,
     pub(super) overtaken: Overtaken,
     /// Members that recently delayed an upload. They still receive chunks, but are not asked to relay any.
     pub(crate) poor_relays: BanList,
     pub(crate) detours: BTreeMap<RingId, Detours>,
     pub(crate) uplink: Transit,
     pub(crate) downlink: Transit,
-    /// The rings whose [`Credit`] may now have room for a queued update.
-    pub(super) credit_to_check: Vec<RingId>,
+    /// The rings that may have updates waiting for their turns.
+    pub(super) with_lines: BTreeSet<RingId>,
     /// The rings whose leader has changed. The core tells their open updates.
     pub(super) new_leaders: Vec<RingId>,
     /// The rings whose last read of the newest state was denied with no quorum, each with the stamp of that state.
@@ -78,9 +79,8 @@ pub(crate) struct Ring {
     view: View,
     /// The network delay of a save from our site under the current leader.
     pub save_time: Duration,
-    pub credit: Credit,
+    pub turns: Turns,
     pub push_window: PushWindow,
-    pub probes: Probes,
     /// What the members said when one last lacked a quorum, unless an update has had its outcome since.
     pub last_failure: Option<FailureReport>,
     pub witnesses: Witnesses,
@@ -107,12 +107,13 @@ impl ClusterView {
             save_slack: Slack::for_saves(),
             may_push: true,
             is_gateway: false,
+            has_waited_for_a_rate: false,
             overtaken: Overtaken::default(),
             poor_relays: BanList::default(),
             detours: BTreeMap::new(),
             uplink: Transit::default(),
             downlink: Transit::default(),
-            credit_to_check: Vec::new(),
+            with_lines: BTreeSet::new(),
             new_leaders: Vec::new(),
             old_denials: BTreeMap::new(),
         };
@@ -163,8 +164,8 @@ impl ClusterView {
             let is_new_or_contradicted =
                 self.rings.get(&id).is_none_or(|known| known.disowned && !agrees(known));
             if is_new_or_contradicted {
-                let credit = self.rings.remove(&id).map(|known| known.credit).unwrap_or_default();
-                let (first_view, mut ring) = (first.first_view, Ring { credit, ..Ring::new(epoch_chain) });
+                let turns = self.rings.remove(&id).map(|known| known.turns).unwrap_or_default();
+                let (first_view, mut ring) = (first.first_view, Ring { turns, ..Ring::new(epoch_chain) });
                 ring.lead(first_view, &self.directory, self.site);
                 self.rings.insert(id, ring);
             }
@@ -273,6 +274,25 @@ impl ClusterView {
             }
         } else {
             self.routes.entry((ring, false)).and_modify(|route| route.on_crowded(now, server));
+        }
+    }
+
+    /// A server names a rate for one of this ring's projects, or lifts it (rule L10).
+    pub(crate) fn on_rate(&mut self, now: Instant, ring: RingId, word: Word) {
+        let is_in_use = self.knows(ring) && self.rings[&ring].turns.is_used_for(word.project);
+        if is_in_use && (self.committee(ring).member(word.member).is_ok() || word.weight_per_s == 0) {
+            let faults = self.committee(ring).faults();
+            let chance = f64::from(self.draw().0[0]) / 256.0;
+            self.ring(ring).turns.hear(now, word, faults, chance);
+        }
+    }
+
+    /// A server lifts a rate only on the connection on which it named it.
+    pub(super) fn forget_rates_of(&mut self, now: Instant, member: ServerId) {
+        for ring in Vec::from_iter(self.rings.keys().copied()) {
+            for project in self.rings[&ring].turns.named_by(member) {
+                self.on_rate(now, ring, Word { member, project, weight_per_s: 0 });
+            }
         }
     }
 
@@ -389,9 +409,8 @@ impl Ring {
             disowned: false,
             view: View(0),
             save_time: Duration::ZERO,
-            credit: Credit::default(),
+            turns: Turns::default(),
             push_window: PushWindow::default(),
-            probes: Probes::default(),
             last_failure: None,
             witnesses: Witnesses::default(),
             unpushed: Unpushed::default(),
@@ -422,11 +441,11 @@ impl Ring {
     /// Moves to `view` if it is newer, and recomputes `save_time`.
     fn lead(&mut self, view: View, directory: &Directory, site: SiteId) {
         if view > self.view {
-            // The credit stays as it is. If all clients sent their backlog now, it would fill the new leader's link.
             self.view = view;
         }
         let committee = self.epoch_chain.committee();
         self.save_time =
             directory.save_time(committee, committee.leader(self.view).site, site, committee.quorum());
+        self.turns.network = self.save_time;
     }
 }

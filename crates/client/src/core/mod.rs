@@ -42,6 +42,7 @@ use owed::Owed;
 use read::query::Read;
 use save::introduction::Introductions;
 pub use save::introduction::{INTRODUCTION, introduction};
+use save::turns::Word;
 use save::update::Update;
 pub use session::{Session, SignedUpdate};
 use task::{Ctx, Step, Task};
@@ -120,14 +121,16 @@ impl Core {
     }
 
     /// Runs after each input. It restarts the operations that a split has moved, tells updates of a new leader, and
-    /// sends the updates that now have credit.
+    /// sends the updates whose turn has come.
     fn admit(&mut self, now: Now, out: &mut Vec<Output>) {
         self.reroute(now, out);
         self.tell_of_new_leaders(now, out);
-        while let Some(&ring) = self.cluster_view.credit_to_check.last() {
-            match self.cluster_view.ring(ring).credit.grant(now.instant) {
-                Some(tag) => self.run(now, tag, out, |task, ctx| task.on_credit(ctx)),
-                None => _ = self.cluster_view.credit_to_check.pop(),
+        for ring in Vec::from_iter(self.cluster_view.with_lines.iter().copied()) {
+            while let Some(tag) = self.cluster_view.ring(ring).turns.next(now.instant) {
+                self.run(now, tag, out, |task, ctx| task.on_turn(ctx));
+            }
+            if !self.cluster_view.ring(ring).turns.has_lines() {
+                self.cluster_view.with_lines.remove(&ring);
             }
         }
     }
@@ -141,7 +144,6 @@ impl Core {
                     None
                 });
             }
-            self.cluster_view.credit_to_check.push(ring);
         }
     }
 
@@ -182,7 +184,7 @@ impl Core {
         self.end(self.rerouted.get(&tag).copied().unwrap_or(tag));
     }
 
-    /// Removes a task, and gives its credit back.
+    /// Removes a task, and its place in line.
     fn end(&mut self, tag: Tag) -> Option<Call> {
         let Pending { call, ring, timer, .. } = self.pending.remove(&tag)?;
         self.timers.remove(&(timer, tag));
@@ -190,9 +192,7 @@ impl Core {
         self.cluster_view.uplink.end_all(tag);
         self.cluster_view.downlink.end_all(tag);
         self.cluster_view.ring(ring).push_window.end(tag);
-        if self.cluster_view.ring(ring).credit.end(tag) {
-            self.cluster_view.credit_to_check.push(ring);
-        }
+        self.cluster_view.ring(ring).turns.end(tag);
         Some(call)
     }
 
@@ -229,9 +229,13 @@ impl Core {
         if let Reply::Crowded(ring) = reply {
             return self.cluster_view.on_crowded(now.instant, ring, from);
         }
+        if let Reply::Rate { ring, project, weight_per_s } = reply {
+            self.cluster_view.on_rate(now.instant, ring, Word { member: from, project, weight_per_s });
+            return self.admit(now, out);
+        }
         self.cluster_view.servers.hedges.heard(from);
         if tag == INTRODUCTION {
-            return self.introductions.hear(now.instant, from, &reply);
+            return self.introductions.hear(from, &reply);
         }
         if !matches!(reply, Reply::Declined(_)) {
             self.cluster_view.overtaken.answered(from, tag);
@@ -242,10 +246,16 @@ impl Core {
         self.admit(now, out);
     }
 
+    /// Reports that a connection has ended, perhaps only because it was idle. The next one begins anew.
+    pub fn on_closed(&mut self, now: Now, server: ServerId) {
+        self.introductions.forget(server);
+        self.cluster_view.forget_rates_of(now.instant, server);
+    }
+
     /// Reports that the link to a server broke or came back. A link counts as up until it is reported down.
     pub fn link(&mut self, now: Now, server: ServerId, up: bool, out: &mut Vec<Output>) {
         if !up {
-            self.introductions.forget(server);
+            self.on_closed(now, server);
         }
         if !self.cluster_view.set_link(server, up) {
             return;
@@ -271,6 +281,7 @@ impl Core {
                 let is_long_ago = self.next_layout_check + age / 2 <= now.instant;
                 if age > deadline.since(now.instant) && is_long_ago || !task.is_held_up(ctx) {
                     self.next_layout_check = now.instant + CHECK_LAYOUT_AFTER;
+                    self.introductions.doubt();
                     out.push(Output::LayoutOutdated);
                 }
             }
@@ -285,8 +296,8 @@ impl Core {
 
     /// When to poll next.
     pub fn deadline(&self) -> Option<Instant> {
-        let admission = self.cluster_view.credit_to_check.first().map(|_| Instant::default());
-        admission.or(self.timers.first().map(|(at, _)| *at))
+        let rings = self.cluster_view.with_lines.iter().map(|ring| &self.cluster_view.rings[ring]);
+        rings.filter_map(|ring| ring.turns.deadline()).chain(self.timers.first().map(|(at, _)| *at)).min()
     }
 
     /// Runs one step of a task, and then either finishes the task or resets its timer.
@@ -307,9 +318,7 @@ impl Core {
         if !was_spreading && pending.task.is_spreading() {
             out.push(Output::Spreading(pending.call.tag));
         }
-        let is_crowded = matches!(pending.call.operation, Operation::Update(_))
-            && self.cluster_view.ring(pending.ring).credit.is_crowded(now.instant);
-        let introduce = |output| self.introductions.before(now.instant, &pending.call, output, is_crowded);
+        let introduce = |output| self.introductions.before(now.instant, &pending.call, output);
         let introductions = Vec::from_iter(out[first..].iter().filter_map(introduce));
         out.splice(first..first, introductions);
         if let Some(result) = result {

@@ -32,11 +32,9 @@ impl Owed {
         self.0.get(&from).is_some_and(|owed| *owed > 0)
     }
 
-    /// Counts a reply. False if it is to be dropped. Advice, or a refusal with nothing to verify, is free.
+    /// Counts a reply. False if it is to be dropped. A refusal with nothing to verify, is free.
     pub fn take(&mut self, from: ServerId, reply: &Reply) -> bool {
-        if matches!(reply, Reply::Kept(_))
-            || matches!(reply, Reply::Declined(why) if !matches!(why, Declined::NotHere(_)))
-        {
+        if matches!(reply, Reply::Declined(why) if !matches!(why, Declined::NotHere(_))) {
             return true;
         }
         self.0.get_mut(&from).filter(|owed| **owed > 0).map(|owed| *owed -= 1).is_some()

@@ -321,6 +321,15 @@ impl SignedUpdate {
         Some(self.shared.bytes.clone()).filter(|bytes| !bytes.is_empty())
     }
 
+    /// What the update costs its ring.
+    pub(crate) fn weight(&self) -> usize {
+        keel_execution::weight(&self.entry())
+    }
+
+    fn entry(&self) -> Entry {
+        Entry { signed: self.shared.signed.clone(), receipts: self.shared.receipts.lock().clone() }
+    }
+
     pub(crate) fn was_sent(&self) -> bool {
         self.shared.was_sent.load(Ordering::SeqCst)
     }
@@ -328,10 +337,8 @@ impl SignedUpdate {
     /// The update as it is sent. This is the only way to its signature, so from now on it may apply.
     pub fn update(&self) -> Update {
         self.shared.was_sent.store(true, Ordering::SeqCst);
-        let entry =
-            Entry { signed: self.shared.signed.clone(), receipts: self.shared.receipts.lock().clone() };
         Update {
-            entry,
+            entry: self.entry(),
             content: self.request().inline_content().and(self.chunk()).unwrap_or_default().into(),
         }
     }

@@ -31,8 +31,8 @@ pub(crate) trait Task: Send {
     /// The ring of this task has a new leader.
     fn on_new_leader(&mut self, _: &mut Ctx) {}
 
-    /// The task's update has credit, and may be sent.
-    fn on_credit(&mut self, _: &mut Ctx) -> Step {
+    /// The task's update has its turn, and may be sent.
+    fn on_turn(&mut self, _: &mut Ctx) -> Step {
         None
     }
 

@@ -324,10 +324,15 @@ impl Client {
         }
     }
 
-    /// Says that this client's calls come from callers who know nothing of each other. If a ring is overloaded, each update
-    /// then fails at once, however many are open. Otherwise many open updates count as one copy, which waits.
+    /// Says that this client's calls come from callers who know nothing of each other. If a ring is overloaded, an update
+    /// whose turn is far off then fails at once, as [`Error::NotSent`]. Otherwise it waits.
     pub fn act_as_gateway(&self) {
         self.driver().cluster_view(|cluster_view| cluster_view.is_gateway = true);
+    }
+
+    /// Whether an update has had to wait for seconds, because its ring is overloaded. A program can tell its user so.
+    pub fn has_waited_for_a_rate(&self) -> bool {
+        self.driver().cluster_view(|cluster_view| cluster_view.has_waited_for_a_rate)
     }
 
     /// Sets how long a lookup in the catalog may take. All users share those, so [`User::with_patience`] does not apply.

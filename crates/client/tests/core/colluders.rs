@@ -346,7 +346,7 @@ impl World {
     /// Anyone may read anything.
     fn read(&mut self, server: ServerId, read: &Read) -> Reply {
         if matches!(read.query, Query::Keyring { .. }) && keel_net::now() < self.keyrings_from {
-            return Reply::Declined(Declined::BUSY);
+            return Reply::Declined(Declined::Busy);
         }
         if let Some(copy) = self.old_copies.get(&server).filter(|_| read.ring == RingId::CATALOG) {
             let Header { time, epoch, .. } = copy.certificate.header;

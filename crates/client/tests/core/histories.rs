@@ -723,7 +723,7 @@ fn bytes_are_called_lost_only_if_a_quorum_of_the_members_lacks_them() {
         let mut asked = vec![stage.read(&ring, PLAIN).0];
         let error = loop {
             for server in asked {
-                let why = if others.contains(&server) { Declined::BUSY } else { Declined::NoContent };
+                let why = if others.contains(&server) { Declined::Busy } else { Declined::NoContent };
                 stage.reply(server, Reply::Declined(why));
             }
             asked = Vec::from_iter(stage.sent().into_iter().map(|(server, _)| server));

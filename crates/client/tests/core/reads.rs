@@ -385,7 +385,7 @@ fn requests_of_a_failed_read(stage: &mut Stage, ring: &Ring, refuses: impl Fn(us
         }
         for server in asked {
             if refuses(requests) {
-                stage.reply(server, Reply::Declined(Declined::BUSY));
+                stage.reply(server, Reply::Declined(Declined::Busy));
             }
             requests += 1;
         }

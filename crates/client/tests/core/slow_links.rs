@@ -53,7 +53,7 @@ fn moves_each_chunk_once(operation: impl Fn(&Ring, &Stage, u64) -> Operation) {
                     Message::Reads(ToReads::ReadChunk { tag, .. }) => {
                         (tag, true, Reply::Slice(Slice(bytes())))
                     }
-                    Message::Reads(ToReads::Read(read)) => (read.tag, true, Reply::Declined(Declined::BUSY)),
+                    Message::Reads(ToReads::Read(read)) => (read.tag, true, Reply::Declined(Declined::Busy)),
                     other => panic!("{other:?}"),
                 };
                 if arrived.get(&tag) == Some(&true) {

@@ -272,7 +272,7 @@ fn busy_is_retried_and_does_not_stop_the_clock() {
     let mut stage = Stage::new(&ring, HOME, owner());
     let prepared = stage.save(&ring);
     stage.sent();
-    stage.reply(LEADER, Reply::Declined(Declined::BUSY));
+    stage.reply(LEADER, Reply::Declined(Declined::Busy));
     assert_eq!(stage.told(&prepared), Sent::default());
     let (mut others_told, mut rounds) = (Vec::new(), 0);
     while !others_told.contains(&20) {
@@ -281,7 +281,7 @@ fn busy_is_retried_and_does_not_stop_the_clock() {
         let sent = stage.told(&prepared);
         assert!(sent.offers.contains(&0) && !sent.submits.contains(&0), "{sent:?}");
         others_told.extend(sent.submits);
-        stage.reply(LEADER, Reply::Declined(Declined::BUSY));
+        stage.reply(LEADER, Reply::Declined(Declined::Busy));
         rounds += 1;
     }
     assert_eq!(rounds, 2, "\"busy\" neither adds a retry nor puts one off");
@@ -382,24 +382,24 @@ fn a_client_introduces_its_user_once_on_each_connection_that_carries_updates() {
 }
 
 #[test]
-fn an_introduction_is_soon_repeated_since_its_user_may_have_had_no_right_yet() {
+fn an_introduction_is_soon_repeated_only_until_its_user_has_shown_a_right() {
     let mut ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
     let answer = ring.save("a", b"").answer(&Query::Right(ring.project, owner().public()));
-    let introduced = [0, 1, 1, 2, 2].map(|seconds| {
+    let denied = Reply::Denied { answer: answer.clone(), freshness: None };
+    let shown = Reply::Answer { answer, freshness: None, slice: None };
+    let steps = [(0, &denied), (1, &denied), (1, &denied), (2, &shown), (2, &shown), (600, &shown)];
+    let introduced = steps.map(|(seconds, reply)| {
         stage.pass_time(Duration::from_secs(seconds));
         stage.save(&ring);
         let introduced = stage.sent_in_all().iter().any(|(to, sent)| *to == LEADER && is_introduction(sent));
         if introduced {
-            stage.answer_introduction(
-                LEADER,
-                Reply::Answer { answer: answer.clone(), freshness: None, slice: None },
-            );
+            stage.answer_introduction(LEADER, reply.clone());
         }
         stage.core.cancel(stage.tag);
         introduced
     });
-    assert_eq!(introduced, [true, false, true, false, true]);
+    assert_eq!(introduced, [true, false, true, true, false, false]);
 }
 
 #[test]

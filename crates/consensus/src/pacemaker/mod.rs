@@ -34,7 +34,7 @@ use self::deadline::Clocks;
 pub(crate) use self::deadline::{Requests, SLACK};
 pub(crate) use self::delay::MeasuredDelay;
 pub(crate) use self::peers::Peers;
-pub(crate) use self::throughput::Throughput;
+pub(crate) use self::throughput::{Throughput, is_by_a_writer};
 use self::view_sync::ViewSync;
 
 /// The least weight of requests that a member may have guaranteed at a time (rule L2): eight saves of 4 KiB.

@@ -58,7 +58,11 @@ impl Throughput {
     }
 }
 
-fn is_by_a_writer(Request { author, key, op, .. }: &Request, outcome: &Outcome, executed: &Executed) -> bool {
+pub(crate) fn is_by_a_writer(
+    Request { author, key, op, .. }: &Request,
+    outcome: &Outcome,
+    executed: &Executed,
+) -> bool {
     // Only a writer gets these past a refusal, which spares nearly all requests the lookup.
     let is_file_update =
         matches!(op.plain(), Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_));

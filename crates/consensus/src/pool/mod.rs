@@ -1,7 +1,7 @@
 //! The pool: the valid requests that a member holds and has not yet seen certified.
 //!
 //! The leader takes requests from a fair queue, so a flood delays only the user who sends it. When the pool's
-//! [`Room`] runs out, the users who hold most of it are refused first. An owner can make any number of
+//! memory runs out, the users who hold most of it are refused first. An owner can make any number of
 //! users, so the queue and its room are divided among [sponsors](KnownUser::sponsor) first, and then among each
 //! sponsor's users.
 
@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, Rules, weight};
 use keel_machine::admission::KnownUser;
-use keel_machine::flow::credit::{QUEUE_TIME, Room};
 use keel_machine::{GroupFairQueue, Instant};
 use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{RequestKey, ServerId, Time};
@@ -78,7 +77,7 @@ pub(crate) struct Pending {
     pub weight: usize,
     /// The size of the request and its content when encoded.
     pub wire_bytes: usize,
-    arrived: Instant,
+    pub arrived: Instant,
     /// When its last caller stops waiting. `None` if a member has sent it, which may time the leader on it.
     wanted_until: Option<Instant>,
     /// When we first told the present leader of this request. No excuse resets it.
@@ -97,11 +96,8 @@ pub(crate) struct Pending {
 pub(crate) struct Pool {
     requests: BTreeMap<RequestKey, Box<Pending>>,
     bytes: usize,
-    pub room: Room,
     /// `None` stands for [`POOL_BYTES`].
     pub most_bytes: Option<usize>,
-    /// Whether admission has been told that the room is short.
-    pub is_said_to_be_short: bool,
     /// The weight in the pool of each account.
     weights_of_accounts: BTreeMap<Account, usize>,
     weight: usize,
@@ -177,21 +173,9 @@ impl Pool {
         self.requests.keys().copied().collect()
     }
 
-    /// Rule L10: whether the pool can take a request. `is_repeated` if its client has asked before.
-    pub fn has_room(&self, account: &Account, weight: usize, class: Class, is_repeated: bool) -> bool {
-        let has_credit = || {
-            let limit = self.room.limit(is_repeated);
-            self.weight + weight <= limit
-                || holds_little(&self.weights_of_accounts, account, weight, limit)
-                || holds_little(&self.weights, &account.group(), 0, limit)
-        };
-        self.has_memory(account, weight, class)
-            && (class == Class::Guaranteed || !self.room.is_short() || has_credit())
-    }
-
     /// Whether a request fits in memory. The last eighth is for guaranteed requests, the sixteenth before that for groups
     /// that hold little, and the one before that for users who do.
-    pub fn has_memory(&self, account: &Account, weight: usize, class: Class) -> bool {
+    pub fn has_room(&self, account: &Account, weight: usize, class: Class) -> bool {
         if class == Class::Guaranteed && account.can_be_guaranteed(weight) {
             return self.bytes < self.most_bytes();
         }
@@ -201,8 +185,8 @@ impl Pool {
         }
         match 16 * self.bytes / self.most_bytes() {
             ..12 => true,
-            12 => holds_little(&self.weights_of_accounts, account, 0, self.weight),
-            13 => holds_little(&self.weights, &account.group(), 0, self.weight),
+            12 => holds_little(&self.weights_of_accounts, account, self.weight),
+            13 => holds_little(&self.weights, &account.group(), self.weight),
             _ => false,
         }
     }
@@ -221,11 +205,6 @@ impl Pool {
         if let Some(pending) = self.requests.get_mut(request) {
             pending.wanted_until = pending.wanted_until.zip(until).map(|(old, new)| old.max(new));
         }
-    }
-
-    /// Removes a request that has its outcome, and returns how long it was held.
-    pub fn settle(&mut self, now: Instant, request: &RequestKey) -> Option<Duration> {
-        self.take(request).map(|pending| now.since(pending.arrived))
     }
 
     /// Whether the account of a member's identity key has room for a request of this weight.
@@ -253,7 +232,6 @@ impl Pool {
         *self.weights.entry(account.group()).or_default() += weight;
         *self.weights_of_accounts.entry(account).or_default() += weight;
         self.weight += weight;
-        self.room.observe(now, self.weight);
         self.requests.insert(request, Box::new(pending));
     }
 
@@ -261,7 +239,7 @@ impl Pool {
         self.take(request);
     }
 
-    fn take(&mut self, request: &RequestKey) -> Option<Box<Pending>> {
+    pub fn take(&mut self, request: &RequestKey) -> Option<Box<Pending>> {
         let pending = self.requests.remove(request)?;
         self.bytes -= pending.bytes();
         self.weight -= pending.weight;
@@ -283,10 +261,10 @@ impl Pool {
         }
     }
 
-    /// Rule L10: drops the best-effort requests whose callers have stopped waiting. It looks once a second.
+    /// Drops the best-effort requests whose callers have stopped waiting. It looks once a second.
     pub fn drop_unwanted(&mut self, now: Instant) {
         if self.next_shedding <= now {
-            self.next_shedding = now + QUEUE_TIME;
+            self.next_shedding = now + PROMOTE_AFTER / 2;
             let is_unwanted = |pending: &Pending| {
                 let may_drop = !pending.is_guaranteed() && pending.account != Account::Administrators;
                 may_drop && pending.wanted_until.is_some_and(|until| until < now)
@@ -296,7 +274,6 @@ impl Pool {
                 .iter()
                 .for_each(|request| self.remove(request));
         }
-        self.room.observe(now, self.weight);
     }
 
     /// Forgets the queues, the guarantees and what was forwarded, because there is a new leader.
@@ -449,7 +426,11 @@ impl Pool {
         !self.queue.is_empty()
     }
 
-    fn weight_of_group(&self, account: &Account) -> usize {
+    pub fn weight_of(&self, account: &Account) -> usize {
+        self.weights_of_accounts.get(account).copied().unwrap_or(0)
+    }
+
+    pub fn weight_of_group(&self, account: &Account) -> usize {
         self.weights.get(&account.group()).copied().unwrap_or(0)
     }
 
@@ -477,9 +458,9 @@ impl Pool {
     }
 }
 
-/// Whether an account, with `more`, would hold less than half of an equal share of `all`.
-fn holds_little(weights: &BTreeMap<Account, usize>, account: &Account, more: usize, all: usize) -> bool {
-    2 * (weights.get(account).unwrap_or(&0) + more) * weights.len() < all
+/// Whether an account holds less than half of an equal share of `all`.
+fn holds_little(weights: &BTreeMap<Account, usize>, account: &Account, all: usize) -> bool {
+    2 * weights.get(account).unwrap_or(&0) * weights.len() < all
 }
 
 /// Subtracts from a total, and removes the entry at zero so that the map stays no larger than the pool.
@@ -515,7 +496,7 @@ mod tests {
     fn submit(pool: &mut Pool, update: &mut Update, account: Account) -> Option<RequestKey> {
         update.entry.signed.request.nonce += 1;
         let request = update.entry.signed.request.request_key();
-        pool.has_room(&account, weight(&update.entry), Class::BestEffort, false).then(|| {
+        pool.has_room(&account, weight(&update.entry), Class::BestEffort).then(|| {
             pool.insert(Instant::default(), request, update.clone(), account);
             pool.enqueue(request);
             request
@@ -550,14 +531,14 @@ mod tests {
                 let request = &mut large.entry.signed.request;
                 (request.author, request.nonce) = (flooder.key, nonce.into());
                 let (request, account) = (request.request_key(), Account::User(flooder));
-                if pool.has_room(&account, ENTRY_WEIGHT, Class::BestEffort, false) {
+                if pool.has_room(&account, ENTRY_WEIGHT, Class::BestEffort) {
                     pool.insert(Instant::default(), request, large.clone(), account);
                     if leads {
                         pool.enqueue(request);
                     }
                 }
             }
-            let has_room = pool.has_room(&user(0, others_sponsor), ENTRY_WEIGHT, Class::BestEffort, false);
+            let has_room = pool.has_room(&user(0, others_sponsor), ENTRY_WEIGHT, Class::BestEffort);
             assert!(has_room, "a flood under {keys} keys shuts another user out");
         }
     }

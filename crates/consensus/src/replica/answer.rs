@@ -14,21 +14,15 @@ use crate::pool::waiters::Waiter;
 
 impl Replica {
     /// Removes these requests from the pool, because they have outcomes, and answers the clients that wait for
-    /// them. `weight` is that of the blocks that have just been certified.
-    pub(super) fn settle(
-        &mut self,
-        ctx: &mut Ctx,
-        requests: impl IntoIterator<Item = RequestKey>,
-        weight: usize,
-    ) {
-        let (mut waiting, mut waits) = (Vec::new(), Vec::new());
+    /// them.
+    pub(super) fn settle(&mut self, ctx: &mut Ctx, requests: impl IntoIterator<Item = RequestKey>) {
+        let mut waiting = Vec::new();
         for request in requests {
-            waits.extend(self.pool.settle(ctx.instant(), &request));
+            self.settle_in_pool(ctx, &request);
             if self.restart.is_done() {
                 waiting.extend(self.waiters.take(&request).into_iter().map(|waiter| (request, waiter)));
             }
         }
-        self.make_room(ctx, weight, &waits);
         waiting.sort_by_key(|(_, waiter)| waiter.link.number);
         for of_one_link in waiting.chunk_by(|(_, first), (_, second)| first.link == second.link) {
             self.answer_together(ctx, of_one_link);
@@ -40,7 +34,7 @@ impl Replica {
     pub(super) fn settle_all(&mut self, ctx: &mut Ctx) {
         let waiting = self.pool.keys().into_iter().chain(self.waiters.requests());
         let decided = Vec::from_iter(waiting.filter(|request| self.is_decided(request)));
-        self.settle(ctx, decided, 0);
+        self.settle(ctx, decided);
     }
 
     /// Answers the waiters of one connection in as few replies as possible.

@@ -139,6 +139,7 @@ impl Replica {
         for held in &finals {
             self.pass_state_to_child_ring(ctx, held);
             self.membership.count(held);
+            self.count_usage(ctx, &held.block, &held.executed);
             if let Some(committee) = self.epoch_chain.committee_at(held.block.header.epoch) {
                 let leader = committee.leader(held.block.batch.view).server;
                 ctx.throughput.count(
@@ -150,11 +151,7 @@ impl Replica {
                 );
             }
         }
-        self.settle(
-            ctx,
-            finals.iter().flat_map(|held| &held.executed.outcomes).map(|(request, _)| *request),
-            weight,
-        );
+        self.settle(ctx, finals.iter().flat_map(|held| &held.executed.outcomes).map(|(request, _)| *request));
         if finals.iter().any(|held| held.is_partial) {
             // Without the blocks, the chunks part finds a gap, and looks for what is missing.
             self.catch_up.has_left_content_out = true;

@@ -246,7 +246,6 @@ impl Replica {
     pub(super) fn resubmit_all(&mut self, ctx: &mut Ctx) {
         self.postpone_while_provisional(ctx);
         self.pool.reset();
-        self.pool.room.on_view(self.pbft.leader() == self.me);
         for request in self.pool.keys() {
             if self.pbft.leader() == self.me {
                 self.pool.enqueue(request);

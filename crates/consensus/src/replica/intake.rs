@@ -6,26 +6,30 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_execution::{ENTRY_WEIGHT, weight};
+use keel_execution::{ENTRY_WEIGHT, Executed, weight};
 use keel_machine::admission::KnownUser;
-use keel_machine::flow::credit::QUEUE_TIME;
-use keel_machine::{Action, Instant, Link, Notice};
+use keel_machine::{Instant, Link, Peer};
 use keel_proof::catalog::USERS;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
 use keel_proof::{
-    Committee, Entry, Hash, Invalid, Op, ProjectId, PublicKey, Request, RequestKey, RingId, ServerId,
+    Block, Committee, Entry, Hash, Invalid, Op, ProjectId, PublicKey, Request, RequestKey, RingId, ServerId,
 };
 use keel_wire::consensus::{Intent, ReplyTo, Update};
 use keel_wire::reply::{Declined, Reply};
 
 use super::Replica;
 use crate::ctx::Ctx;
+use crate::pacemaker::is_by_a_writer;
 use crate::pool::waiters::Waiter;
 use crate::pool::{Account, Class};
+use crate::rate::{Spending, Verdict};
 
 /// How many requests a member may guarantee whatever they weigh: one that is alone in its share, two of the
 /// administrators', and one that it has promoted.
 const GUARANTEES_OF_ANY_WEIGHT: usize = 4;
+
+/// A member tells its clients that it lacks a quorum once it has heard none for this long.
+const NO_QUORUM_AFTER: Duration = Duration::from_secs(2);
 
 const MOST_WRITERS: usize = 64;
 
@@ -40,18 +44,18 @@ pub(super) struct Writers {
 /// Where a request came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Source {
-    /// With the time at which the caller stops waiting, and whether it has asked before.
+    /// With the time at which the caller stops waiting.
     Client {
+        link: Link,
         intent: Intent,
         until: Instant,
-        is_repeated: bool,
     },
     Member(Class),
 }
 
 impl Source {
-    fn client(ctx: &Ctx, intent: Intent, patience_ms: u16, is_repeated: bool) -> Self {
-        Self::Client { intent, until: ctx.instant() + Duration::from_millis(patience_ms.into()), is_repeated }
+    fn client(ctx: &Ctx, link: Link, intent: Intent, patience_ms: u16) -> Self {
+        Self::Client { link, intent, until: ctx.instant() + Duration::from_millis(patience_ms.into()) }
     }
 
     fn until(self) -> Option<Instant> {
@@ -75,30 +79,19 @@ impl Replica {
         if reply_to.epoch < committee.epoch && !committee.range.contains(&update.entry.signed.request.key) {
             return self.redirect(ctx, &waiter);
         }
-        let is_short = self.pool.room.is_short();
-        let is_repeated = is_short && self.waiters.of(&request).iter().any(|waiter| waiter.link == link);
-        let source = Source::client(ctx, intent, patience_ms, is_repeated);
-        let Request { author, key, op, .. } = &update.entry.signed.request;
-        if is_short
-            && !needs_administrators(op)
-            && let Err(refusal) = self.check_room_unsigned(ctx, request, (key.project, *author), source)
-        {
-            return ctx.reply(link, reply_to.tag, Reply::Declined(refusal));
-        }
+        let source = Source::client(ctx, link, intent, patience_ms);
         let is_open = match intent {
             Intent::Witness(_) | Intent::Forward if !self.is_decided(&request) => self.is_member(),
             // A witness answers only a copy that comes after the outcome, since the client may have missed that.
             Intent::Order | Intent::Witness(_) | Intent::Forward => self.wait(ctx, request, waiter),
         };
-        if is_open {
-            match self.take_in(ctx, request, update, source) {
-                Err(refusal) => ctx.reply(link, reply_to.tag, Reply::Declined(refusal)),
-                Ok(()) if self.pool.room.is_slow() || ctx.crowd.is_some() => {
-                    ctx.reply(link, reply_to.tag, self.word_of_keeping(ctx))
-                }
-                Ok(()) => {}
-            }
+        if !is_open {
+            return;
         }
+        if let Err(refusal) = self.take_in(ctx, request, update, source) {
+            return ctx.reply(link, reply_to.tag, Reply::Declined(refusal));
+        }
+        self.tell_if_stopped(ctx, link, reply_to);
     }
 
     /// Handles a client's retry, which names a request without its content. Its project and author are only the client's
@@ -115,53 +108,79 @@ impl Replica {
         if !self.wait(ctx, request, Waiter { link, reply_to, early: false }) {
             return;
         }
-        let source = Source::client(ctx, Intent::Order, patience_ms, true);
-        let reply = if self.pool.get(&request).is_none() {
-            let room = self.check_room_unsigned(ctx, request, claim, source);
-            Reply::Declined(room.err().unwrap_or(Declined::Lacking))
-        } else {
-            self.pool.extend_patience(&request, source.until());
-            if self.pbft.leader() != self.me {
-                self.forward_and_relay(ctx, request);
-            }
-            self.word_of_keeping(ctx)
-        };
-        ctx.reply(link, reply_to.tag, reply);
+        let source = Source::client(ctx, link, Intent::Order, patience_ms);
+        if self.pool.get(&request).is_none() {
+            let refusal = self.check_claimed_room(ctx, claim, source).err().unwrap_or(Declined::Lacking);
+            return ctx.reply(link, reply_to.tag, Reply::Declined(refusal));
+        }
+        self.pool.extend_patience(&request, source.until());
+        if self.pbft.leader() != self.me {
+            self.forward_and_relay(ctx, request);
+        }
+        self.tell_if_stopped(ctx, link, reply_to);
     }
 
-    /// What to tell a client whose request we hold.
-    fn word_of_keeping(&self, ctx: &Ctx) -> Reply {
+    /// Tells a client whose request we hold if no outcome can come.
+    fn tell_if_stopped(&self, ctx: &mut Ctx, link: Link, reply_to: ReplyTo) {
         if self.lacks_a_quorum(ctx) {
-            Reply::Declined(Declined::NoQuorum)
-        } else {
-            Reply::Kept(self.pool.room.estimate(ctx.crowd.unwrap_or_default()))
+            ctx.reply(link, reply_to.tag, Reply::Declined(Declined::NoQuorum));
         }
     }
 
     fn lacks_a_quorum(&self, ctx: &Ctx) -> bool {
         let peers = self.pacemaker.peers();
         let is_heard = |member: &ServerId| {
-            peers.last_fit(*member).is_some_and(|at| ctx.instant().since(at) < 2 * QUEUE_TIME)
+            peers.last_fit(*member).is_some_and(|at| ctx.instant().since(at) < NO_QUORUM_AFTER)
         };
         1 + self.others().filter(is_heard).count() < self.pbft.committee().quorum()
     }
 
-    /// Rule L10: blocks of this weight are certified, with those of our requests that had waited for these times.
-    pub(super) fn make_room(&mut self, ctx: &mut Ctx, weight: usize, waits: &[Duration]) {
-        let round = self.pacemaker.expected_block_time(&self.pacemaker_ctx(ctx));
-        let mean = waits.iter().sum::<Duration>().checked_div(waits.len() as u32);
-        self.pool.room.on_certified(ctx.instant(), weight, round, mean);
-        self.tell_of_room(ctx, waits.len());
+    /// Rule L10: counts a final block's requests against their sponsors. Only writers' count, since anyone can make up others.
+    pub(super) fn count_usage(&self, ctx: &mut Ctx, block: &Block, executed: &Executed) {
+        for (entry, (_, outcome)) in block.batch.entries.iter().zip(&executed.outcomes) {
+            let request @ Request { author, key, .. } = &entry.signed.request;
+            if is_by_a_writer(request, outcome, executed)
+                && let Ok(user) = KnownUser::in_project(&executed.state, key.project, *author)
+            {
+                let spending =
+                    Spending { ring: self.ring(), project: key.project, user, weight: weight(entry) };
+                ctx.rate.on_certified(ctx.now.instant, spending);
+            }
+        }
     }
 
-    /// Tells admission how many more requests are worth a check of their signatures.
-    fn tell_of_room(&mut self, ctx: &mut Ctx, freed: usize) {
-        let is_short = self.pool.room.is_short();
-        if std::mem::replace(&mut self.pool.is_said_to_be_short, is_short) != is_short
-            || is_short && freed > 0
+    /// Removes a request that has its outcome from the pool, and notes how long it took.
+    pub(super) fn settle_in_pool(&mut self, ctx: &mut Ctx, request: &RequestKey) {
+        if let Some(pending) = self.pool.take(request)
+            && let Account::User(user) = pending.account
         {
-            ctx.out.push(Action::Notice(Notice::Room(self.ring(), is_short.then_some(freed))));
+            let (now, spending) = (ctx.instant(), self.spending(user, &pending.update.entry));
+            ctx.rate.on_settled(now, spending, now.since(pending.arrived));
         }
+    }
+
+    fn spending(&self, user: KnownUser, entry: &Entry) -> Spending {
+        Spending { ring: self.ring(), project: entry.signed.request.key.project, user, weight: weight(entry) }
+    }
+
+    /// Rule L10: refuses a client's request if its author is far beyond the rate.
+    fn check_rate(
+        &self,
+        ctx: &mut Ctx,
+        source: Source,
+        account: Account,
+        entry: &Entry,
+    ) -> Result<(), Declined> {
+        let (Source::Client { link, .. }, Account::User(user)) = (source, account) else { return Ok(()) };
+        let (spending, held) = (self.spending(user, entry), self.pool.weight_of(&account));
+        match ctx.rate.on_update(ctx.now.instant, link, spending, held, ctx.out) {
+            Verdict::Take => return Ok(()),
+            Verdict::Refuse => {}
+            Verdict::Blame => {
+                ctx.blame(Peer::Client(link), Invalid::Malformed("updates far beyond the rate"))
+            }
+        }
+        Err(Declined::Busy)
     }
 
     pub fn on_await(
@@ -242,6 +261,7 @@ impl Replica {
             return Err(Declined::Provisional);
         }
         let account = self.account_of(ctx, &update.entry);
+        self.check_rate(ctx, source, account, &update.entry)?;
         let needs_guarantee =
             self.check_room(ctx, &account, weight(&update.entry), source)? == Class::Guaranteed;
         // An exhausted disk takes no save at all, since we store what is in the pool whenever we come to lead, and even an
@@ -290,22 +310,23 @@ impl Replica {
         }
     }
 
-    /// Checks that there is room for a writer's new request, before its signature is checked. A false claim to be another
-    /// author gains only that check. Anyone else's account depends on what the request would do, so it passes.
-    fn check_room_unsigned(
+    /// Checks that there would be room for a writer's request. Anyone else's account depends on what the request would do, so
+    /// it passes.
+    fn check_claimed_room(
         &mut self,
         ctx: &Ctx,
-        request: RequestKey,
         (project, author): (ProjectId, PublicKey),
         source: Source,
     ) -> Result<(), Declined> {
         let Some(writer) = self.writer(project, author) else { return Ok(()) };
-        let refusal = self.check_room(ctx, &Account::User(writer), ENTRY_WEIGHT, source).err();
-        let is_new = || self.is_member() && self.pool.get(&request).is_none() && !self.is_decided(&request);
-        refusal.filter(|_| is_new()).map_or(Ok(()), Err)
+        let held = self.pool.weight_of(&Account::User(writer));
+        if ctx.rate.is_hoarding(ctx.now.instant, (self.ring(), writer.sponsor), held) {
+            return Err(Declined::Busy);
+        }
+        self.check_room(ctx, &Account::User(writer), ENTRY_WEIGHT, source).map(drop)
     }
 
-    /// Rule L10: checks that the pool has room for a request, and returns the class that it must have for that.
+    /// Checks that the pool has room for a request, and returns the class that it must have for that.
     fn check_room(
         &self,
         ctx: &Ctx,
@@ -314,17 +335,7 @@ impl Replica {
         source: Source,
     ) -> Result<Class, Declined> {
         let (pool, leads) = (&self.pool, self.pbft.leader() == self.me);
-        let has_room = match source {
-            Source::Client { is_repeated, .. } => {
-                pool.has_room(account, weight, Class::BestEffort, is_repeated)
-            }
-            // The member times us on it, and only a queue excuses us.
-            Source::Member(_) if leads && !pool.any_queued() => {
-                pool.has_memory(account, weight, Class::BestEffort)
-            }
-            Source::Member(_) => pool.has_room(account, weight, Class::BestEffort, true),
-        };
-        if has_room {
+        if pool.has_room(account, weight, Class::BestEffort) {
             return Ok(Class::BestEffort);
         }
         let class = match source {
@@ -335,10 +346,10 @@ impl Replica {
             }
             _ => self.class_to_forward(ctx, account, weight),
         };
-        if class == Class::Guaranteed && pool.has_memory(account, weight, class) {
+        if class == Class::Guaranteed && pool.has_room(account, weight, class) {
             return Ok(class);
         }
-        Err(if self.lacks_a_quorum(ctx) { Declined::NoQuorum } else { Declined::Busy(pool.room.refusal()) })
+        Err(if self.lacks_a_quorum(ctx) { Declined::NoQuorum } else { Declined::Busy })
     }
 
     /// Checks that the request is valid, and that its inline content matches the request's hash.
@@ -399,7 +410,10 @@ impl Replica {
         self.waiters.drop_expired(expired);
         self.pool.most_bytes = ctx.pool_bytes;
         self.pool.drop_unwanted(ctx.instant());
-        self.tell_of_room(ctx, 0);
+        let allowed = self.pacemaker.expected_block_time(&self.pacemaker_ctx(ctx));
+        let has_a_quorum = !self.lacks_a_quorum(ctx);
+        let held = |sponsor| self.pool.weight_of_group(&Account::User(KnownUser::alone(sponsor)));
+        ctx.rate.look_at(ctx.now.instant, self.ring(), allowed, has_a_quorum, held);
         self.promote_starved(ctx);
     }
 }

@@ -394,7 +394,7 @@ impl Stage {
 
     pub fn submit_update(&mut self, update: Update, intent: Intent) {
         let reply_to = ReplyTo { tag: Tag(0), ring: RING, epoch: Epoch(0), mark: None };
-        self.ask(ToConsensus::Submit { reply_to, update, intent, patience_ms: self.patience_ms });
+        self.ask(ToConsensus::Submit { reply_to, update, intent, patience_ms: self.patience_ms, sent_ms: 0 });
     }
 
     /// Sends an order, and returns the activity that the member then reports.

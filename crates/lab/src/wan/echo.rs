@@ -37,7 +37,7 @@ async fn one_end(plan: &'static Plan, site: usize, clock: Clock) -> Result<Vec<E
     for due in (clock.now().max(-3 * SECOND)..plan.duration_us()).step_by(PING_US as usize) {
         clock.reach(due).await;
         for link in &links {
-            link.send(&Message::Reply(Tag(clock.now().cast_unsigned()), Reply::Declined(Declined::BUSY)));
+            link.send(&Message::Reply(Tag(clock.now().cast_unsigned()), Reply::Declined(Declined::Busy)));
         }
     }
     tokio::time::sleep(GRACE).await;

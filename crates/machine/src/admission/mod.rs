@@ -21,7 +21,6 @@ use std::time::Duration;
 
 use keel_proof::{Directory, EpochChain, Invalid, PublicKey, RingId, Role, ServerId};
 use keel_wire::Message;
-use keel_wire::consensus::ToConsensus;
 
 pub use self::accounts::Account;
 use self::accounts::Accounts;
@@ -58,8 +57,6 @@ pub struct Admission {
     /// For each server and topic that we have asked about, until when answers are admitted.
     expected: BTreeMap<(ServerId, Topic), Instant>,
     accounts: Accounts,
-    /// For each ring that is short of room, about how many more updates it will take.
-    room: BTreeMap<RingId, usize>,
 }
 
 /// Why a message was not admitted.
@@ -75,13 +72,7 @@ impl Admission {
     pub fn new(directory: Arc<Directory>) -> Self {
         let mut accounts = Accounts::default();
         accounts.set_directory(&directory);
-        Self {
-            directory,
-            epoch_chains: BTreeMap::new(),
-            expected: BTreeMap::new(),
-            accounts,
-            room: BTreeMap::new(),
-        }
+        Self { directory, epoch_chains: BTreeMap::new(), expected: BTreeMap::new(), accounts }
     }
 
     /// The account that is charged for this peer's connection, and for its frames until they are decoded.
@@ -144,17 +135,6 @@ impl Admission {
         }
     }
 
-    /// Whether to check an admitted message's signatures ahead, in a batch. That would be wasted on an update that its ring
-    /// is about to refuse. If the ring takes the update after all, it checks the signature itself.
-    pub fn checks_ahead(&mut self, message: &Message) -> bool {
-        if let Message::Consensus(ToConsensus::Submit { reply_to, .. }) = message
-            && let Some(room) = self.room.get_mut(&reply_to.ring)
-        {
-            return std::mem::replace(room, room.saturating_sub(1)) > 0;
-        }
-        !message.users_entries().is_empty()
-    }
-
     /// Charges the account for the processor time that a part spent on an admitted message.
     pub fn charge(&mut self, now: Instant, (from, account): (Peer, Account), cost: Duration) {
         self.accounts.charge(now, from, account, cost.min(LONGEST_HANDLING));
@@ -195,8 +175,6 @@ impl Admission {
                 self.epoch_chains.insert(epoch_chain.ring(), epoch_chain.clone());
             }
             Action::Notice(Notice::Recognised { link, user }) => self.accounts.recognise(*link, *user),
-            Action::Notice(Notice::Room(ring, Some(more))) => *self.room.entry(*ring).or_default() += more,
-            Action::Notice(Notice::Room(ring, None)) => _ = self.room.remove(ring),
             Action::Notice(Notice::Revoked(keys)) => self.accounts.revoke(keys),
             Action::Notice(Notice::Misbehaved { peer, .. }) => self.accounts.note_offence(now, *peer),
             _ => {}

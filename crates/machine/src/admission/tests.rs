@@ -77,6 +77,7 @@ fn submit(op: Op) -> Message {
         update: Update { entry, content: Default::default() },
         intent: Intent::Order,
         patience_ms: u16::MAX,
+        sent_ms: 0,
     })
 }
 
@@ -120,7 +121,7 @@ fn what_a_role_never_sends_is_an_offence() {
         (to_member(0, ToMember::Complain(View(1))), &[PRIMARY]),
         (follow(RingId(1)), &[SECONDARY]),
         (follow(RingId::CATALOG), &[PRIMARY, SECONDARY]),
-        (Message::Reply(Tag(0), Reply::Declined(Declined::BUSY)), &[]),
+        (Message::Reply(Tag(0), Reply::Declined(Declined::Busy)), &[]),
     ] {
         for from in [client, SECONDARY, PRIMARY] {
             let is_offence = matches!(admission().judge(START, from, &message), Err(Refusal::Offence(_)));
@@ -415,14 +416,4 @@ fn a_client_with_the_key_of_an_administrator_or_a_primary_is_known_for_as_long_a
     directory.servers.remove(&ServerId(0));
     admission.observe(START, &Action::Tell(Part::Consensus, Event::Directory(Arc::new(directory))));
     assert!(!is_known(&mut admission, primary));
-}
-
-#[test]
-fn no_more_signatures_are_checked_ahead_than_a_full_ring_has_made_room_for() {
-    let (mut admission, update) = (admission(), submit(Op::Share { grants: Vec::new() }));
-    let checked = [Some(0), Some(3), None].map(|room| {
-        admission.observe(Instant::default(), &Action::Notice(Notice::Room(RingId::CATALOG, room)));
-        (0..10).filter(|_| admission.checks_ahead(&update)).count()
-    });
-    assert_eq!(checked, [0, 3, 10]);
 }

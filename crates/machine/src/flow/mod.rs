@@ -5,10 +5,9 @@
 //! - `keel-chunks`, between members, follows the delay of small messages on the same path, so that votes never queue
 //!   behind chunks.
 //! - A leader's, in `keel-consensus`, is computed from the time that blocks take and the members' deadline.
-//! - A client's [`credit`] counts requests, and narrows only on the word of f+1 members.
+//! - A client's updates keep to the rate that f+1 members name.
 
 mod ban_list;
-pub mod credit;
 pub(crate) mod fair_queue;
 pub(crate) mod group_fair_queue;
 pub(crate) mod hedges;

@@ -7,21 +7,17 @@
 //! - The accounts of one [group](Account::group) together get one share of the thread, and a limited part of the
 //!   memory.
 //! - An account's [`Backlog`] picks its next message, and drops reads and updates that have waited too long.
-//! - An update that would wait for half a second is [refused](Queue::refusal) before any work is done on it, unless it is
-//!   one of a crowd.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::door::Door;
+use super::stamps::Stamps;
 use crate::admission::Account;
-use crate::flow::credit::QUEUE_TIME;
 use crate::{Backlog, Event, GroupFairQueue, Input, Instant, Link, Next, Patience, Peer};
 use keel_wire::consensus::ToConsensus;
-use keel_wire::reply::{Declined, Reply};
-use keel_wire::{FRAME_BYTES, Lane, Message, Tag};
+use keel_wire::{FRAME_BYTES, Lane, Message};
 
 /// The most that servers get in one run of inputs.
 const SERVER_RUN: (usize, Duration) = (512, Duration::from_millis(4));
@@ -51,7 +47,7 @@ pub struct Queue {
     /// The messages of servers, and those of clients.
     classes: [Class; 2],
     unhandled: BTreeMap<Link, Unhandled>,
-    door: Door,
+    stamps: Stamps,
 }
 
 /// The sender of a message, and the account that is charged for it.
@@ -102,8 +98,6 @@ struct Class {
     /// Holds each line once, unless it is being handled or is held up. A turn costs what the line's last message took.
     turns: GroupFairQueue<Key, Key, ()>,
     held_up: Vec<Key>,
-    /// For each group whose lines are slow to get their first turn: how long the last one waited, and until when.
-    slow_groups: BTreeMap<Account, (Duration, Instant)>,
     messages: usize,
     /// Bulk content has its own pool, so that content which waits for a slow disk cannot stop the reading of a
     /// connection that also carries saves.
@@ -113,8 +107,6 @@ struct Class {
 #[derive(Default)]
 struct Line {
     backlog: Backlog<Queued>,
-    /// When its first message came, if that found the line empty.
-    first_since: Option<Instant>,
     bytes: usize,
 }
 
@@ -142,7 +134,7 @@ impl Queue {
             own: Vec::new(),
             classes: [bytes; 2].map(Class::new),
             unhandled: BTreeMap::new(),
-            door: Door::default(),
+            stamps: Stamps::default(),
         }
     }
 
@@ -158,34 +150,6 @@ impl Queue {
             && class.pools[size.pool()].has_room(payer.account, size.bytes)
     }
 
-    /// Whether this is a known user's update, or its retry. Anyone else's waits for an allowance.
-    pub fn may_refuse(payer: Payer, message: &Message) -> bool {
-        matches!(payer.account, Account::User(_)) && tag_of_update(message).is_some()
-    }
-
-    /// Rule L10: the reply to an update that is not to be queued, since its sender's messages are far behind. Otherwise a
-    /// server that is short of processors would hold a backlog that no ring sees.
-    pub fn refusal(
-        &mut self,
-        now: Instant,
-        payer: Payer,
-        message: &Message,
-        unread_for: Duration,
-    ) -> Option<Message> {
-        let (tag, class) = (tag_of_update(message)?, &self.classes[payer.class()]);
-        let line = class.lines.get(&(payer.account, message.lane()));
-        let queued_since = line.and_then(|line| line.backlog.since());
-        let queueing = match (queued_since, class.slow_groups.get(&payer.account.group())) {
-            (Some(since), _) => now.since(since),
-            (None, Some(&(wait, at))) if now.since(at) < wait / 8 => wait,
-            (None, _) => Duration::ZERO,
-        };
-        let queued = line.map_or(0, |line| line.backlog.len());
-        let wait = self.door.refusal(now, payer.account, unread_for + queueing, queued);
-        self.own.extend(self.door.news.take().map(|wait| Input::Event(Event::Crowd(wait))));
-        Some(Message::Reply(tag, Reply::Declined(Declined::Busy(wait?))))
-    }
-
     /// Queues a message for which there [is room](Self::has_room).
     pub fn push(&mut self, now: Instant, payer: Payer, size: Size, content: Content) {
         if let Peer::Client(link) = payer.peer {
@@ -198,7 +162,7 @@ impl Queue {
     pub fn push_gone(&mut self, link: Link) {
         match self.unhandled.get_mut(&link) {
             Some(unhandled) => unhandled.is_gone = true,
-            None => self.own.push(Input::Gone(link)),
+            None => self.end(link),
         }
     }
 
@@ -233,7 +197,8 @@ impl Queue {
                 (run.class, run.messages) = (run.class + 1, 0);
                 continue;
             };
-            let (Next::Handle((payer, ..)) | Next::Drop((payer, ..))) = next;
+            let (Next::Handle((payer, _, ref content)) | Next::Drop((payer, _, ref content))) = next;
+            self.note_stamp(now, payer, content.message());
             run.last = Some((key, payer.peer, Duration::ZERO));
             match next {
                 Next::Handle((.., Content::Ready(message))) => return Some((payer, *message)),
@@ -251,18 +216,23 @@ impl Queue {
         {
             unhandled.get_mut().messages -= 1;
             if unhandled.get().messages == 0 && unhandled.remove().is_gone {
-                self.own.push(Input::Gone(link));
+                self.end(link);
             }
         }
     }
-}
 
-fn tag_of_update(message: &Message) -> Option<Tag> {
-    match message {
-        Message::Consensus(ToConsensus::Submit { reply_to, .. } | ToConsensus::Offer { reply_to, .. }) => {
-            Some(reply_to.tag)
+    fn end(&mut self, link: Link) {
+        self.stamps.forget(link);
+        self.own.push(Input::Gone(link));
+    }
+
+    fn note_stamp(&mut self, now: Instant, payer: Payer, message: &Message) {
+        if let Message::Consensus(ToConsensus::Submit { sent_ms, .. }) = message
+            && let (Peer::Client(link), Account::User(user)) = (payer.peer, payer.account)
+            && let Some(lateness) = self.stamps.note(now, link, user, *sent_ms)
+        {
+            self.own.push(Input::Event(Event::Stamps(lateness)));
         }
-        _ => None,
     }
 }
 
@@ -279,8 +249,8 @@ impl Run {
 
 impl Class {
     fn new(bytes: usize) -> Self {
-        let (lines, turns, held_up, slow_groups) = Default::default();
-        Self { lines, turns, held_up, slow_groups, messages: 0, pools: [bytes, bytes / 2].map(Pool::new) }
+        let (lines, turns, held_up) = Default::default();
+        Self { lines, turns, held_up, messages: 0, pools: [bytes, bytes / 2].map(Pool::new) }
     }
 
     fn has_work(&self) -> bool {
@@ -297,9 +267,6 @@ impl Class {
         self.pools[size.pool()].take(payer.account, size.bytes);
         self.messages += 1;
         line.bytes += size.bytes;
-        if line.backlog.is_empty() {
-            line.first_since = Some(now);
-        }
         line.backlog.push(now, (payer, size, content), patience);
     }
 
@@ -327,13 +294,6 @@ impl Class {
                 self.pools[size.pool()].give_back(key.0, size.bytes);
                 self.messages -= 1;
                 line.bytes -= size.bytes;
-                match line.first_since.take().map(|since| now.since(since)) {
-                    Some(wait) if wait > QUEUE_TIME / 8 => {
-                        _ = self.slow_groups.insert(key.0.group(), (wait, now))
-                    }
-                    Some(_) => _ = self.slow_groups.remove(&key.0.group()),
-                    None => {}
-                }
                 return Some((key, next));
             } else {
                 self.lines.remove(&key);

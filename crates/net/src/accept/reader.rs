@@ -152,13 +152,8 @@ impl Reader {
         let is_client = matches!(from, Peer::Client(_));
         let limit = if is_client { *client_frame_bytes } else { keel_wire::FRAME_BYTES };
         let account = || inbox.account(from);
-        let arrival = |(message, memory_bytes), wire_bytes| Arrival {
-            from,
-            message,
-            wire_bytes,
-            memory_bytes,
-            unread_for: Duration::ZERO,
-        };
+        let arrival =
+            |(message, memory_bytes), wire_bytes| Arrival { from, message, wire_bytes, memory_bytes };
         if let Some((body, due)) = &self.put_back {
             if now < *due {
                 return Ok(Some(Next::Wait(*due)));

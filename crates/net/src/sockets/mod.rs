@@ -82,8 +82,6 @@ struct Slot {
 struct Half {
     has_turn: bool,
     last_step: Duration,
-    /// For reading: since when there has been something to read.
-    ready_since: Option<Instant>,
     timer: Option<Instant>,
 }
 
@@ -312,7 +310,6 @@ impl Sockets {
 
 impl Slot {
     fn ask_to_read(&mut self, id: Id, readers: &mut Turns<Reader>) {
-        self.reading.ready_since.get_or_insert_with(Instant::now);
         if !std::mem::replace(&mut self.reading.has_turn, true) {
             readers.push(self.key(), Reader::Connection(id), self.reading.last_step);
         }

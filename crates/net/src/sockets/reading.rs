@@ -46,7 +46,7 @@ impl Sockets {
         for _ in 0..STEP_MESSAGES {
             // A message changes lines if its sender is recognised, or caught misbehaving, while it waits.
             let payer = |arrival: &Arrival| self.inbox.as_ref().map(|inbox| inbox.payer(arrival));
-            let mut arrival = match slot.held.take_if(|held| payer(&held.arrival) != Some(held.place.key.0)) {
+            let arrival = match slot.held.take_if(|held| payer(&held.arrival) != Some(held.place.key.0)) {
                 Some(held) => {
                     self.waiting.leave(now, held.place);
                     held.arrival
@@ -59,7 +59,6 @@ impl Sockets {
                     other => return Ok(other),
                 },
             };
-            arrival.unread_for = now - slot.reading.ready_since.unwrap_or(now);
             let (inbox, lane) = (self.inbox.as_ref().expect("a reader brought it"), arrival.message.lane());
             let payer = (!self.waiting.is_empty()).then(|| inbox.payer(&arrival));
             let deferred = match payer.filter(|payer| self.waiting.has_line((*payer, lane))) {
@@ -83,9 +82,6 @@ impl Sockets {
     fn end_read_step(&mut self, now: Instant, id: Id, took: Duration, outcome: Result<Reading, LinkError>) {
         let Some(slot) = self.slots.get_mut(&id) else { return };
         (slot.reading.has_turn, slot.reading.last_step) = (false, took);
-        if slot.held.is_none() && matches!(outcome, Ok(Reading::Nothing(_))) {
-            slot.reading.ready_since = None;
-        }
         match outcome {
             Ok(Reading::Nothing(None)) => {}
             Ok(Reading::Nothing(Some(due))) => slot.reading.wake_by(due, Timer::Read(id), &mut self.timers),

@@ -104,7 +104,7 @@ impl Answers {
         let stranger = (account == Account::Strangers).then_some(link.key);
         let flow = Flow { account, stranger, is_download: patience.is_none() };
         if !self.pace(now, flow, Answer::new(ring, Peer::Client(link), message), patience, out) {
-            out.push(Action::Send(Peer::Client(link), Message::Reply(tag, Reply::Declined(Declined::BUSY))));
+            out.push(Action::Send(Peer::Client(link), Message::Reply(tag, Reply::Declined(Declined::Busy))));
         }
     }
 

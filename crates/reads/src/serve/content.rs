@@ -95,7 +95,7 @@ impl Contents {
                 self.keep_hot(chunk, slicer);
             }
             None if self.pulls(purpose).waiting() >= WAITERS => {
-                ctx.decline(delivery.to.link, delivery.to.tag, Declined::BUSY)
+                ctx.decline(delivery.to.link, delivery.to.tag, Declined::Busy)
             }
             None => self.pulls(purpose).want(ctx.now.instant, chunk, Waiter::Reader(Box::new(delivery))),
         }

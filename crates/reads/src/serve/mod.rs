@@ -105,7 +105,7 @@ impl Reads {
         } else if self.held.len() + self.rounds.readers() >= WAITING
             && !self.find_place(snapshot, &mut reader)
         {
-            reader.decline(ctx, Declined::BUSY);
+            reader.decline(ctx, Declined::Busy);
         } else if fresh {
             self.prefetch(ctx, snapshot, &reader.read);
             self.rounds.join(reader);

@@ -405,7 +405,7 @@ fn one_reader_cannot_take_every_place_for_reads_that_wait() {
     }
     let read = world.fresh_reading("a");
     let reply = world.read(server, &read);
-    assert!(!matches!(reply, Reply::Declined(Declined::BUSY)), "the owner's fresh read was refused");
+    assert!(!matches!(reply, Reply::Declined(Declined::Busy)), "the owner's fresh read was refused");
     assert_eq!(world.bytes(&read), b"first");
 }
 

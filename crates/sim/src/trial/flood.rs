@@ -57,6 +57,7 @@ impl Flood {
                     update,
                     intent: Intent::Order,
                     patience_ms: u16::MAX,
+                    sent_ms: 0,
                 }),
             );
         }

@@ -259,7 +259,7 @@ impl Sim {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: s{member} failed a challenge"));
                 *self.rare.entry(RareEvent::MemberFailedChallenge).or_default() += 1;
             }
-            Notice::Recognised { .. } | Notice::Revoked(_) | Notice::Room(..) => {}
+            Notice::Recognised { .. } | Notice::Revoked(_) => {}
             Notice::SteppedDown => self.kill(server),
             Notice::Catalog { .. } | Notice::Kept(_) => {}
             Notice::FirstVote(ring, _) => {

@@ -214,18 +214,8 @@ impl Process {
                 break;
             };
             let (from, message) = ((arrival.payer.peer, arrival.payer.account), &arrival.message);
-            if let Some(refusal) = arrival.refusal.clone() {
-                out.push(Effect::Later(
-                    self.network.begin_reading(now, processors, arrival, Work::default()),
-                    Task::FinishReading,
-                ));
-                let reply = Action::Send(from.0, refusal);
-                self.network.charge_for_sending(now, processors, &reply);
-                out.push(Effect::Outward(reply));
-            } else if self.admit(now, from, message, arrival.bytes, out) {
-                let entries =
-                    if self.admission.checks_ahead(message) { message.users_entries() } else { &[] };
-                let work = Work::of(|| _ = self.context.verifier.preverify(entries));
+            if self.admit(now, from, message, arrival.bytes, out) {
+                let work = Work::of(|| _ = self.context.verifier.preverify(message.users_entries()));
                 self.admission.charge(now.instant, from, processors.time_for(work));
                 out.push(Effect::Later(
                     self.network.begin_reading(now, processors, arrival, work),
@@ -239,7 +229,7 @@ impl Process {
 
     /// Posts the message that the network threads have read to its part.
     fn finish_reading(&mut self, now: Now, out: &mut Vec<Effect>) {
-        if let Some(Arrival { part, payer, size, message, refusal: None, .. }) = self.network.reading.take()
+        if let Some(Arrival { part, payer, size, message, .. }) = self.network.reading.take()
             && let Some(at) = self.thread_of(part)
         {
             self.threads[at].timed.queue.push(now.instant, payer, size, Content::Ready(message.into()));

@@ -101,7 +101,8 @@ fn the_identity_key_of_a_replaced_server_is_worth_nothing() {
         ReplyTo { tag: Tag(u64::MAX >> 8), ring: RING, epoch, mark: None },
         Update { entry, content: Default::default() },
     );
-    let submit = ToConsensus::Submit { reply_to, update, intent: Intent::Order, patience_ms: u16::MAX };
+    let submit =
+        ToConsensus::Submit { reply_to, update, intent: Intent::Order, patience_ms: u16::MAX, sent_ms: 0 };
     sim.inject_from_user(2, sim.leader(RING), Message::Consensus(submit));
     sim.run_for(secs(5));
     let is_seated = sim.committee(RING).members.iter().any(|member| member.voting == thiefs.public());

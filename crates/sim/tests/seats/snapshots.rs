@@ -70,6 +70,7 @@ fn pass_on_changes(sim: &mut Sim) {
                     update,
                     intent: Intent::Order,
                     patience_ms: u16::MAX,
+                    sent_ms: 0,
                 }),
             );
         }

@@ -19,7 +19,7 @@ pub fn pin(pins: &mut Pins) {
         Message::Consensus(ToConsensus::GetStatus(TAG)),
         Message::Reads(ToReads::GetStatus(TAG)),
         Message::Chunks(ToChunks::Response(TAG, Response::NotYet)),
-        Message::Reply(TAG, Reply::Declined(Declined::BUSY)),
+        Message::Reply(TAG, Reply::Declined(Declined::Busy)),
     ]);
     pins.variants([Lane::Votes, Lane::Batches, Lane::Bulk]);
     to_ring(pins);
@@ -52,6 +52,7 @@ fn to_ring(pins: &mut Pins) {
             update: update(),
             intent: Intent::Witness(keel_proof::SiteId(3)),
             patience_ms: u16::MAX,
+            sent_ms: 0,
         },
         ToConsensus::Await { reply_to: REPLY_TO, request: REQUEST, early: true },
         ToConsensus::Attest { ring: RING, nonce: HASH },
@@ -212,7 +213,7 @@ fn replies(pins: &mut Pins) {
         Reply::Slice(Slice(blob())),
         Reply::HeldChunks { held: vec![HASH], lacking: vec![CLUSTER.0] },
         Reply::Receipt(receipt()),
-        Reply::Declined(Declined::BUSY),
+        Reply::Declined(Declined::Busy),
         Reply::Report(Box::new(report())),
         Reply::Holdings(holdings()),
         Reply::Abridged {
@@ -226,16 +227,13 @@ fn replies(pins: &mut Pins) {
             nodes: Proof(vec![blob()]),
             proofs: vec![(TAG, vec![0])],
         }),
-        Reply::Kept(keel_wire::reply::Wait::new(
-            std::time::Duration::from_millis(1),
-            std::time::Duration::from_millis(2),
-        )),
+        Reply::Rate { ring: RING, project: keel_proof::ProjectId(6), weight_per_s: 7 },
         Reply::Layout(Some(keel_proof::LayoutProof { epoch_changes: epoch_changes(), pages: Vec::new() })),
         Reply::KeptOrders(vec![proven_order().order]),
         Reply::Unconfirmed { answer: answer(), freshness: freshness() },
     ]);
     pins.variants([
-        Declined::BUSY,
+        Declined::Busy,
         Declined::Behind(Some(TIME)),
         Declined::NoQuorum,
         Declined::NotHere(epoch_changes()),

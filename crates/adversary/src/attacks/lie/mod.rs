@@ -64,7 +64,7 @@ impl Behaviour for Lie {
         }
         let mut forged = message.clone();
         match &mut forged {
-            Message::Reply(_, reply) if ctx.rng.one_in(16) => *reply = Reply::Declined(Declined::BUSY),
+            Message::Reply(_, reply) if ctx.rng.one_in(16) => *reply = Reply::Declined(Declined::Busy),
             Message::Reply(_, reply) => to_clients::forge(ctx, question, reply),
             other => to_servers::forge(ctx, other),
         }

@@ -83,7 +83,7 @@ pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply
             | Reply::Declined(_)
             | Reply::Report(_)
             | Reply::Holdings(_)
-            | Reply::Kept(_)
+            | Reply::Rate { .. }
             | Reply::Layout(_)
             | Reply::KeptOrders(_)
             | Reply::Crowded(_),

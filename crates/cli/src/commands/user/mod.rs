@@ -124,6 +124,7 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
     if command.may_update() {
         user_ctx.profile.require_room()?;
     }
+    let _notice = progress::say_if_held_back(&user_ctx);
     let result = match command {
         Command::Cp(args) => cp::run(&user_ctx, args).await,
         Command::Sync(args) => sync::run(&user_ctx, args).await,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressFinish, ProgressStyle};
 use keel_proof::content::CHUNK_BYTES;
+use tokio::task::JoinSet;
 
 use super::user_ctx::UserCtx;
 
@@ -15,6 +16,21 @@ const EVERY: Duration = Duration::from_millis(100);
 const BY_BYTES: &str = "{wide_bar} {msg}  {bytes} of {total_bytes}  {bytes_per_sec}  {eta} left";
 const BY_FILES: &str = "{wide_bar} {msg}  {eta} left";
 const ENDLESS: &str = "{spinner} {bytes}  {bytes_per_sec}";
+
+/// Says once that saves wait for an overloaded ring, if they come to, for as long as the result is kept.
+pub fn say_if_held_back(user_ctx: &UserCtx) -> JoinSet<()> {
+    let client = user_ctx.user.client().clone();
+    let mut notice = JoinSet::new();
+    if !user_ctx.json {
+        notice.spawn(async move {
+            while !client.has_waited_for_a_rate() {
+                tokio::time::sleep(AFTER).await;
+            }
+            eprintln!("keel: the project's ring is overloaded, so saves wait here for their turns");
+        });
+    }
+    notice
+}
 
 pub struct Progress {
     files: u64,

@@ -157,7 +157,7 @@ impl GetReceipts {
 
     fn on_declined(&mut self, ctx: &mut Ctx, from: ServerId, why: Declined) -> Step {
         // The request for a receipt overtakes the chunk, so these two refusals say nothing of the chunk.
-        if matches!(why, Declined::NoContent | Declined::Busy(_)) {
+        if matches!(why, Declined::NoContent | Declined::Busy) {
             self.gave_up.insert(from);
         } else {
             self.copy_ended(ctx, from, false);

@@ -127,8 +127,8 @@ impl Task for Save {
         self.follow(ctx, step)
     }
 
-    fn on_credit(&mut self, ctx: &mut Ctx) -> Step {
-        self.phase.on_credit(ctx)
+    fn on_turn(&mut self, ctx: &mut Ctx) -> Step {
+        self.phase.on_turn(ctx)
     }
 
     fn is_held_up(&self, ctx: &mut Ctx) -> bool {

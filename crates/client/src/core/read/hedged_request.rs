@@ -149,7 +149,7 @@ impl<Q: Question> Task for HedgedRequest<Q> {
             return None;
         }
         let idle = server_error == ServerError::Declined(Declined::Behind(None));
-        self.may_be_away |= !matches!(server_error, ServerError::Declined(Declined::Busy(_)));
+        self.may_be_away |= !matches!(server_error, ServerError::Declined(Declined::Busy));
         self.server_errors.note(ctx, from, server_error);
         self.beat.on_refusal(from);
         if self.awaited == Some(from) {

@@ -5,12 +5,12 @@
 //! the delegation and the right. A read of a page has a delegation, but would wait among the strangers' before anyone
 //! looked at it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_machine::admission::is_costly;
-use keel_proof::{Delegation, Epoch, ProjectId, Query, RingId, ServerId, Time};
+use keel_proof::{Delegation, Epoch, ProjectId, PublicKey, Query, RingId, ServerId, Time};
 use keel_wire::chunks::ToChunks;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{Held, Read, ToReads};
@@ -22,30 +22,23 @@ use crate::core::operation::{Call, Operation, Output};
 /// The tag of every introduction. No task has this tag.
 pub const INTRODUCTION: Tag = Tag(0);
 
-/// The wait before an introduction is repeated, if it has had no answer or only one.
+/// The wait before an introduction is repeated, unless its answer showed a right. The user may have had none yet, as while
+/// creating a project.
 const RETRY: Duration = Duration::from_secs(2);
-/// Each further answer doubles the wait, up to this limit. Introductions are repeated because the user may have had
-/// no right yet, as while creating a project, and because several users may share the connection.
-const REFRESH: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Introductions {
-    next: BTreeMap<(ServerId, RingId), Next>,
+    /// The users who have shown a right on the present connection to each server.
+    known: BTreeSet<(ServerId, PublicKey)>,
+    /// The last user who was introduced by way of each ring, and when the next may be.
+    asked: BTreeMap<(ServerId, RingId), (PublicKey, Instant)>,
     /// The last user who was not anonymous. The catalog's pages are often read anonymously on her behalf.
     last_user: Option<Delegation>,
 }
 
-#[derive(Default)]
-struct Next {
-    due: Instant,
-    /// The wait that followed the last answer.
-    spacing: Duration,
-}
-
 impl Introductions {
-    /// The introduction to send before `output`, if one is due. A server that a crowd waits for is sent no more, once it has
-    /// answered one.
-    pub fn before(&mut self, now: Instant, call: &Call, output: &Output, is_crowded: bool) -> Option<Output> {
+    /// The introduction to send before `output`, if one is due.
+    pub fn before(&mut self, now: Instant, call: &Call, output: &Output) -> Option<Output> {
         let Output::Send(server, message) = output else { return None };
         if !call.session.is_anonymous() {
             self.last_user = Some(call.session.delegation());
@@ -71,32 +64,34 @@ impl Introductions {
             Operation::Read { query, .. } => query.project()?,
             Operation::Recall { .. } | Operation::Fetch { .. } => return None,
         };
-        let is_answered =
-            |((known, _), next): (&(ServerId, RingId), &Next)| known == server && !next.spacing.is_zero();
-        if is_crowded && self.next.iter().any(is_answered) {
+        let is_asked = self.asked.get(&(*server, ring)).is_some_and(|(_, until)| now < *until);
+        if is_asked || self.known.contains(&(*server, delegation.user)) {
             return None;
         }
-        let due = &mut self.next.entry((*server, ring)).or_default().due;
-        if now < *due {
-            return None;
-        }
-        *due = now + RETRY;
+        self.asked.insert((*server, ring), (delegation.user, now + RETRY));
         Some(Output::Send(*server, introduction(delegation, ring, epoch, project)))
     }
 
     /// Notes an answer. It is not verified, since it only decides when to ask the same server again.
-    pub fn hear(&mut self, now: Instant, from: ServerId, reply: &Reply) {
-        if let Reply::Answer { answer, .. } | Reply::Denied { answer, .. } = reply
-            && let Some(next) = self.next.get_mut(&(from, answer.certificate.header.ring))
+    /// Anyone may read the catalog, so its answer shows nothing.
+    pub fn hear(&mut self, from: ServerId, reply: &Reply) {
+        if let Reply::Answer { answer, .. } = reply
+            && answer.certificate.header.ring != RingId::CATALOG
+            && let Some((user, _)) = self.asked.get(&(from, answer.certificate.header.ring))
         {
-            next.spacing = (next.spacing * 2).clamp(RETRY, REFRESH);
-            next.due = now + next.spacing;
+            self.known.insert((from, *user));
         }
     }
 
-    /// Called when a link breaks, since the server knows nothing of the user on the next connection.
+    /// Called when a connection ends, since the server may know nothing of the user on the next.
     pub fn forget(&mut self, server: ServerId) {
-        self.next.retain(|(known, _), _| *known != server);
+        self.known.retain(|(at, _)| *at != server);
+        self.asked.retain(|(at, _), _| *at != server);
+    }
+
+    /// Called when an operation is late for no known reason. The users whom a server knew us by may have been revoked.
+    pub fn doubt(&mut self) {
+        self.known.clear();
     }
 }
 

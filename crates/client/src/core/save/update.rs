@@ -5,17 +5,16 @@
 //! retry sends the update to one more member, and offers only its id to the members that were told before. So a
 //! member is sent the content once, and again only if it asks.
 //!
-//! An update is sent only with [credit](keel_machine::flow::credit). One that begins in an overload, and finds no room,
-//! fails early (rule L10). Any other waits for as long as its caller does.
+//! An update is sent only in its [turn](super::turns). A gateway's fails early if that is far off (rule L10). Any other waits
+//! for as long as its caller does.
 
-mod credit;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_machine::flow::credit::Grant;
 use keel_proof::state::Past;
 use keel_proof::{Certificate, Epoch, Found, Invalid, Outcome, Proof, Query, RingId, ServerId, Verified};
 use keel_wire::Message;
@@ -34,8 +33,7 @@ use crate::{Certified, Error, FailureReport, ServerError};
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
-/// A gateway calls a ring overloaded once it has been full for this part of a caller's patience. And an update is not sent in
-/// the last such part, since its answer would come too late.
+/// An update is not sent in the last such part of its caller's patience, since its answer would come too late.
 const PARTS_OF_PATIENCE: u32 = 10;
 
 /// An outcome, and what its proof shows of the headers before it.
@@ -56,11 +54,8 @@ pub(crate) struct Update {
     /// How long the update should take on the configured network.
     network: Duration,
     standing: Standing,
-    grant: Grant,
     /// The members that were sent or offered the update.
     told: BTreeMap<ServerId, Told>,
-    /// Whether the client has had many updates open beside this one. The last of a copy's updates end with few.
-    is_one_of_many: bool,
     /// Whether the caller answers a rejection by gathering new receipts, and submitting the request again.
     can_renew: bool,
     next_try: Instant,
@@ -70,29 +65,19 @@ pub(crate) struct Update {
     server_errors: ServerErrors,
 }
 
-/// Whether an update has credit.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
-    /// It is new, or was refused, and will ask at its next try.
-    Without,
+    New,
     InLine,
-    Granted,
-    /// A refusal has withdrawn its credit, and it stays open until the leader refuses it too.
-    Withdrawn,
+    /// It has had its turn.
+    Open,
 }
 
 /// What has passed between an update and one member.
 #[derive(Default)]
 struct Told {
-    /// When the member was last sent the update or its id.
-    at: Instant,
     /// Whether it may ask for the content, which it may once for each offer.
     is_offered: bool,
-    /// Whether it has been asked for the outcome along with the update or its id, which a witness is not at first.
-    answers: bool,
-    /// Whether it has kept the update, if it has said, and the time before which it is not asked again.
-    has_kept: Option<bool>,
-    quiet_until: Instant,
 }
 
 impl Update {
@@ -108,10 +93,8 @@ impl Update {
             patience: ctx.deadline.since(now),
             began: now,
             network: Duration::ZERO,
-            standing: Standing::Without,
-            grant: Grant::default(),
+            standing: Standing::New,
             told: BTreeMap::new(),
-            is_one_of_many: false,
             can_renew: false,
             next_try: now,
             retries: 0,
@@ -158,8 +141,15 @@ impl Update {
         let ring = ctx.cluster_view.ring(self.ring);
         let (now, faults) = (ctx.now.instant, ring.committee().faults());
         let bytes = self.signed_update.request().inline_content().map_or(0, |content| content.size);
-        let takes_all = is_cheap(now, bytes, &ring.credit);
-        let places = if takes_all { 0..faults.max(1) } else { ring.witnesses.places(now, faults) };
+        let project = self.signed_update.request().key.project;
+        let places = if ring.turns.is_in_doubt(now, project) {
+            // A member names a rate only for the updates that it sees, and the leader may be keeping quiet.
+            0..faults + 1
+        } else if ring.turns.limit(now, project).is_some() || is_cheap(now, bytes, &ring.turns) {
+            0..faults.max(1)
+        } else {
+            ring.witnesses.places(now, faults)
+        };
         nearest.into_iter().take(places.end).skip(places.start).collect()
     }
 
@@ -177,20 +167,15 @@ impl Update {
 
     /// Rule L1: the update is late, so offers it again by its id, and perhaps adds a witness.
     fn retry(&mut self, ctx: &mut Ctx) {
-        let (now, is_held_up) = (ctx.now.instant, self.is_held_up(ctx));
+        let now = ctx.now.instant;
         let ring = ctx.cluster_view.ring(self.ring);
         ring.witnesses.on_late(now, self.began);
         self.first_retried.get_or_insert(now);
         // If the delay is on our link or the leader's, more copies only add to it. So no member is added at the
-        // first retry if there are f witnesses, nor while f+1 members ask us to wait.
+        // first retry if there are f witnesses.
         let (leader, witnesses, faults) = (ring.leader(), self.told.len() - 1, ring.committee().faults());
-        let has_enough_witnesses = self.retries == 0 && witnesses >= faults || is_held_up;
-        let mut is_due = |member, told: &Told| match told.answers {
-            true => told.quiet_until <= now && ring.probes.may_ask_again(now, member, told.at),
-            false => told.quiet_until <= now || !is_held_up,
-        };
-        let due = self.told.iter().filter(|(member, told)| is_due(**member, told));
-        for member in Vec::from_iter(due.map(|(member, _)| *member)) {
+        let has_enough_witnesses = self.retries == 0 && witnesses >= faults;
+        for member in Vec::from_iter(self.told.keys().copied()) {
             self.offer(ctx, member);
         }
         if !self.told.contains_key(&leader) {
@@ -199,11 +184,6 @@ impl Update {
             self.tell_another(ctx, Intent::Order);
         }
         self.next_try = ctx.back_off(FIRST_PAUSE, self.retries, LONGEST_PAUSE);
-        // The members' wait takes the place of a pause, and is not added to one.
-        let is_keeping = |told: &&Told| is_held_up && told.has_kept == Some(true) && now < told.quiet_until;
-        if let Some(told) = self.told.get(&leader).filter(is_keeping) {
-            self.next_try = self.next_try.min(told.quiet_until.max(now + FIRST_PAUSE / 4));
-        }
         self.retries += 1;
     }
 
@@ -228,15 +208,18 @@ impl Update {
     }
 
     fn submit(&mut self, ctx: &mut Ctx, server: ServerId, intent: Intent) {
-        self.note_told(ctx, server).answers |= intent == Intent::Order;
+        self.note_told(ctx, server);
         let (update, reply_to) = (self.signed_update.update(), self.reply_to(ctx));
         let patience_ms = millis(ctx.deadline.since(ctx.now.instant));
-        ctx.send(server, Message::Consensus(ToConsensus::Submit { reply_to, update, intent, patience_ms }));
+        let sent_ms = ctx.now.instant.0.as_millis() as u32;
+        ctx.send(
+            server,
+            Message::Consensus(ToConsensus::Submit { reply_to, update, intent, patience_ms, sent_ms }),
+        );
     }
 
     fn offer(&mut self, ctx: &mut Ctx, server: ServerId) {
-        let told = self.note_told(ctx, server);
-        (told.is_offered, told.answers) = (true, true);
+        self.note_told(ctx, server).is_offered = true;
         let offer = ToConsensus::Offer {
             reply_to: self.reply_to(ctx),
             request: self.signed_update.request_key(),
@@ -249,9 +232,7 @@ impl Update {
 
     fn note_told(&mut self, ctx: &Ctx, server: ServerId) -> &mut Told {
         self.sent_in = Some(ctx.cluster_view.committee(self.ring).epoch);
-        let told = self.told.entry(server).or_default();
-        (told.at, told.has_kept) = (ctx.now.instant, None);
-        told
+        self.told.entry(server).or_default()
     }
 
     /// Asks a member to send the outcome. With `early`, the member sends its own commit vote first.
@@ -328,10 +309,9 @@ impl Update {
         let excess = now.since(self.began + self.network);
         ctx.cluster_view.save_slack.observe(excess);
         let ring = ctx.cluster_view.ring(self.ring);
-        ring.credit.on_outcome(now, excess, self.grant);
+        ring.turns.last_outcome = Some(now);
         self.first_retried.inspect(|at| ring.witnesses.on_outcome(now.since(*at), self.network));
         ring.last_failure = None;
-        ring.probes.on_reached(outcome.server, self.began);
         ring.unpushed.note(now, &outcome.certificate.header);
         // A floor that is lost stays beside the new one, so the user's next read still reports it.
         self.session.saw(&outcome.certificate, &past);
@@ -342,16 +322,14 @@ impl Update {
     fn work_around(&mut self, ctx: &mut Ctx, from: ServerId, server_error: ServerError) -> Step {
         if server_error == ServerError::Declined(Declined::Lacking) {
             if self.told.get_mut(&from).is_some_and(|told| std::mem::take(&mut told.is_offered)) {
-                ctx.cluster_view.ring(self.ring).probes.on_reached(from, self.told[&from].at);
                 self.submit(ctx, from, Intent::Order);
             }
             return None;
         }
-        let is_news = matches!(
-            self.server_errors.of(from),
-            None | Some(ServerError::Declined(Declined::Busy(_) | Declined::NoQuorum))
-        );
-        let word = if let ServerError::Declined(word) = &server_error { Some(word.clone()) } else { None };
+        let is_news =
+            matches!(self.server_errors.of(from), None | Some(ServerError::Declined(Declined::NoQuorum)));
+        let is_busy = server_error == ServerError::Declined(Declined::Busy);
+        let lacks_a_quorum = server_error == ServerError::Declined(Declined::NoQuorum);
         self.server_errors.note(ctx, from, server_error);
         let committee = ctx.cluster_view.committee(self.ring);
         let said = committee.servers().filter_map(|member| self.server_errors.of(member));
@@ -363,11 +341,9 @@ impl Update {
             self.begin(ctx);
         } else if !self.told.contains_key(&from) {
             // Ignore a server that we did not ask. Any number of servers outside the ring may be lying.
-        } else if let Some(Declined::Busy(wait)) = word {
-            return self.on_refused(ctx, from, wait);
-        } else if word == Some(Declined::NoQuorum) {
+        } else if lacks_a_quorum {
             ctx.cluster_view.ring(self.ring).last_failure = Some(self.report(ctx));
-        } else if is_news {
+        } else if is_news && !(is_busy && from == ctx.cluster_view.ring(self.ring).leader()) {
             self.tell_another(ctx, Intent::Order);
         }
         None
@@ -390,43 +366,38 @@ fn rejects(server_error: &ServerError, epoch: Epoch) -> bool {
 
 impl Task for Update {
     fn advance(&mut self, ctx: &mut Ctx) -> Step {
-        if matches!(self.standing, Standing::Without | Standing::InLine) {
-            return self.wait_for_credit(ctx);
+        if self.standing != Standing::Open {
+            return self.wait_for_turn(ctx);
         }
-        self.retry(ctx);
+        // The members have said why it is late, and a retry would add to that.
+        if self.is_held_up(ctx) && ctx.now.instant < self.began + 2 * FIRST_PAUSE {
+            self.next_try = self.began + 2 * FIRST_PAUSE;
+        } else {
+            self.retry(ctx);
+        }
         None
     }
 
-    fn on_credit(&mut self, ctx: &mut Ctx) -> Step {
+    fn on_turn(&mut self, ctx: &mut Ctx) -> Step {
         let now = ctx.now.instant;
-        self.standing = Standing::Granted;
-        self.grant = Grant { at: now, open: ctx.cluster_view.ring(self.ring).credit.open() };
+        self.standing = Standing::Open;
         self.stop_the_clock(ctx);
-        if self.sent_in.is_some() {
-            self.retry(ctx);
-        } else if ctx.deadline.since(now) < self.patience / PARTS_OF_PATIENCE {
+        if ctx.deadline.since(now) < self.patience / PARTS_OF_PATIENCE {
             return Some(Err(self.give_up(ctx)));
-        } else {
-            (self.began, self.network) = (now, ctx.cluster_view.ring(self.ring).save_time);
-            self.known = ctx.cluster_view.committee(self.ring).epoch;
-            let is_crowded = ctx.cluster_view.ring(self.ring).credit.is_crowded(now);
-            let slack = if is_crowded { 2 * FIRST_PAUSE } else { ctx.cluster_view.save_slack.allowed() };
-            self.next_try = now + self.network + slack;
-            self.begin(ctx);
         }
+        (self.began, self.network) = (now, ctx.cluster_view.ring(self.ring).save_time);
+        self.known = ctx.cluster_view.committee(self.ring).epoch;
+        self.next_try = now + self.network + ctx.cluster_view.save_slack.allowed();
+        self.begin(ctx);
         None
     }
 
     fn on_replaced(&mut self, ctx: &mut Ctx) {
-        self.give_credit_back(ctx);
+        ctx.cluster_view.ring(self.ring).turns.end(ctx.tag);
     }
 
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
         self.sent_in?;
-        if let Reply::Kept(wait) = reply {
-            self.note_word(ctx, from, wait, true);
-            return None;
-        }
         match self.judge(ctx, from, reply) {
             Ok(outcome) => self.finish(ctx, outcome?),
             Err(server_error) => self.work_around(ctx, from, server_error),
@@ -434,10 +405,10 @@ impl Task for Update {
     }
 
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
-        let (told, ring) = (self.told.get_mut(&server)?, ctx.cluster_view.ring(self.ring));
-        (told.has_kept, told.quiet_until) = (None, Instant::default());
-        ring.probes.on_reached(server, ctx.now.instant);
-        if self.retries == 0 && ring.leader() == server {
+        if self.told.contains_key(&server)
+            && self.retries == 0
+            && ctx.cluster_view.ring(self.ring).leader() == server
+        {
             self.tell_another(ctx, Intent::Order);
         }
         None
@@ -445,19 +416,18 @@ impl Task for Update {
 
     /// A witness may already have forwarded the update, so the new leader is offered only the id.
     fn on_new_leader(&mut self, ctx: &mut Ctx) {
-        if matches!(self.standing, Standing::Granted | Standing::Withdrawn) {
+        if self.standing == Standing::Open {
             let leader = ctx.cluster_view.ring(self.ring).leader();
             self.offer(ctx, leader);
         }
     }
 
     fn is_held_up(&self, ctx: &mut Ctx) -> bool {
-        let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
-        let is_quiet = |told: &&Told| now < told.quiet_until;
-        let quiet = self.told.values().filter(is_quiet).count();
-        ring.credit.is_full(now) && (quiet >= ring.committee().faults() || self.told.is_empty())
-            || ring.credit.is_crowded(now) && self.told.len() > ring.committee().faults()
-            || self.told.get(&ring.leader()).filter(is_quiet).is_some() && quiet > ring.committee().faults()
+        ctx.cluster_view
+            .ring(self.ring)
+            .turns
+            .limit(ctx.now.instant, self.signed_update.request().key.project)
+            .is_some()
     }
 
     fn wake(&self) -> Instant {
@@ -466,8 +436,9 @@ impl Task for Update {
 
     /// ⚠ An update that any server was sent may apply, however many members have refused it.
     fn give_up(&mut self, ctx: &mut Ctx) -> Error {
+        let is_held_up = self.is_held_up(ctx);
         let (report, ring) = (self.report(ctx), ctx.cluster_view.ring(self.ring));
-        let is_full = ring.credit.is_full(ctx.now.instant) || ring.credit.is_answered(ctx.now.instant);
+        let is_full = is_held_up || ring.turns.is_answered_within(ctx.now.instant, LONGEST_PAUSE);
         let failure = ring.last_failure.clone().filter(|_| self.sent_in.is_none());
         match (self.signed_update.was_sent(), failure) {
             (true, failure) => {

@@ -13,7 +13,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_machine::flow::credit::Credit;
+
+use super::turns::Turns;
 
 /// The client returns to the nearest member alone once no update has been late for this long.
 const WARY_FOR: Duration = Duration::from_secs(60);
@@ -23,9 +24,10 @@ const MANY_UPDATES: usize = 64;
 
 /// Whether one more copy of an update costs only a few packets, where there is room for them. A client that seldom saves
 /// would also pay for a connection.
-pub(super) fn is_cheap(now: Instant, content_bytes: u64, credit: &Credit) -> bool {
-    let has_room = credit.wanted() < MANY_UPDATES && !credit.is_full(now) && !credit.is_crowded(now);
-    content_bytes <= CHEAP_BYTES && credit.is_answered(now) && has_room
+pub(super) fn is_cheap(now: Instant, content_bytes: u64, turns: &Turns) -> bool {
+    content_bytes <= CHEAP_BYTES
+        && turns.wanted() < MANY_UPDATES
+        && turns.is_answered_within(now, WARY_FOR / 20)
 }
 
 #[derive(Default)]

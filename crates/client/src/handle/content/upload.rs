@@ -447,7 +447,7 @@ fn are_mostly_just_late(report: &FailureReport) -> bool {
     let late = report.servers.iter().filter(|said| {
         matches!(
             said.server_error,
-            ServerError::Silent | ServerError::Declined(Declined::NoContent | Declined::Busy(_))
+            ServerError::Silent | ServerError::Declined(Declined::NoContent | Declined::Busy)
         )
     });
     2 * late.count() > report.servers.len()

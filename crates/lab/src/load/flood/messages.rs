@@ -247,6 +247,7 @@ impl Messages {
             reply_to: self.reply_to(self.ring.ring),
             intent: Intent::Order,
             patience_ms: u16::MAX,
+            sent_ms: 0,
         })
     }
 

@@ -1,9 +1,9 @@
 use crate::Ticket;
 use crate::admission::KnownUser;
 use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Hash, ProjectId, PublicKey, RequestId, RequestKey, RingId, ServerId, Time};
+use keel_proof::{Blob, Hash, ProjectId, PublicKey, RingId, ServerId};
 use keel_wire::chunks::{ToChunks, Transfer};
-use keel_wire::consensus::{ReplyTo, ToConsensus};
+use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::ToReads;
 
 use super::*;
@@ -213,31 +213,4 @@ fn a_client_is_gone_only_after_its_messages() {
     assert!(matches!(take(&mut queue)[..], [Input::Message(..), Input::Message(..)]));
     assert!(matches!(take(&mut queue)[..], [Input::Gone(_)]));
     assert!(take(&mut queue).is_empty());
-}
-
-#[test]
-fn an_update_is_refused_only_if_its_own_senders_messages_are_far_behind() {
-    let reply_to = ReplyTo { tag: Tag(1), ring: RingId(1), epoch: Default::default(), mark: None };
-    let request = RequestKey { expires: Time(0), id: RequestId(Hash::default()) };
-    let (author, project) = (PublicKey([0; 32]), ProjectId(1));
-    let offer =
-        Message::Consensus(ToConsensus::Offer { reply_to, request, author, project, patience_ms: 30_000 });
-    let (mut queue, later) = (Queue::new(1 << 20), Instant(QUEUE_TIME));
-    let is_refused = |queue: &mut Queue, from, unread_for| {
-        (0..100).any(|_| queue.refusal(later, from, &offer, unread_for).is_some())
-    };
-    post_message(&mut queue, user(1, 1), offer.clone(), 0);
-    assert!(
-        is_refused(&mut queue, user(1, 1), Duration::ZERO) && is_refused(&mut queue, user(2, 2), QUEUE_TIME)
-    );
-
-    // A sponsor's crowd waits for turns, though each of its users has only one message.
-    let colleague = KnownUser { key: PublicKey([3; 32]), sponsor: PublicKey([1; 32]) };
-    let colleague = Payer { account: Account::User(colleague), ..user(3, 3) };
-    assert!(!is_refused(&mut queue, colleague, Duration::ZERO));
-    queue.next(later, &mut Run::giving_clients(QUEUE_TIME));
-    assert!(
-        is_refused(&mut queue, colleague, Duration::ZERO)
-            && !is_refused(&mut queue, user(2, 2), Duration::ZERO)
-    );
 }

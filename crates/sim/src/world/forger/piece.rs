@@ -25,7 +25,7 @@ use keel_wire::consensus::{
 use keel_wire::outcomes::Outcomes;
 use keel_wire::reads::Floor;
 use keel_wire::reads::{Held, Purpose, Push, Read, Span, Tip, ToMirror, ToReads};
-use keel_wire::reply::{Declined, Reply, Wait};
+use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 /// How many items of a list are visited, at most.
@@ -114,7 +114,7 @@ macro_rules! wholes {
 kinds! {
     Message { Consensus(message), Reads(message), Chunks(message), Reply(tag, reply) }
     ToConsensus {
-        Submit { reply_to, update, intent, patience_ms },
+        Submit { reply_to, update, intent, patience_ms, sent_ms },
         Offer { reply_to, request, author, project, patience_ms },
         Await { reply_to, request, early },
         Attest { ring, nonce },
@@ -201,9 +201,9 @@ kinds! {
         Abridged { certificate, proof, slice },
         Crowded(ring),
         Outcomes(outcomes),
-        Kept(wait),
+        Rate { ring, project, weight_per_s },
     }
-    Declined { Busy(wait), Lacking, Behind(time), NoQuorum, NotHere(epoch_changes), NoContent, Full, OverQuota, Provisional, NotWriter, Invalid(epoch, why) }
+    Declined { Busy, Lacking, Behind(time), NoQuorum, NotHere(epoch_changes), NoContent, Full, OverQuota, Provisional, NotWriter, Invalid(epoch, why) }
 }
 
 structures! {
@@ -229,7 +229,7 @@ structures! {
 }
 
 wholes! {
-    bool, u8, u16, u32, u64, String, Wait, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
+    bool, u8, u16, u32, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
     Height, Holdings, Order, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
     Errand, keel_wire::Inline, keel_proof::LayoutProof, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }

@@ -19,8 +19,6 @@ pub struct Arrival {
     pub size: Size,
     pub bytes: usize,
     pub message: Message,
-    /// The reply, if the queue refuses it.
-    pub refusal: Option<Message>,
 }
 
 /// The queues of the parts that a server has.
@@ -43,7 +41,6 @@ pub struct Sockets {
 struct Connection {
     unread: VecDeque<(Part, Message, usize)>,
     place: Option<Place>,
-    ready_since: Instant,
 }
 
 enum Reader {
@@ -63,7 +60,6 @@ impl Sockets {
             ((from, message.lane()), borsh::object_length(&message).expect("it can be encoded"));
         if !self.connections.contains_key(&id) {
             self.turns.push((admission.account(now, from), id.1), Reader::Connection(id), Duration::ZERO);
-            self.connections.entry(id).or_default().ready_since = now;
         }
         self.connections.entry(id).or_default().unread.push_back((part, message, bytes));
     }
@@ -80,7 +76,7 @@ impl Sockets {
     pub fn read(&mut self, now: Instant, admission: &Admission, queues: &mut impl Queues) -> Option<Arrival> {
         loop {
             let id @ (peer, lane) = self.next_connection(now, admission)?;
-            let Connection { unread, place, ready_since } = self.connections.get_mut(&id)?;
+            let Connection { unread, place } = self.connections.get_mut(&id)?;
             let &(part, ref message, bytes) = unread.front()?;
             let (account, size) =
                 (admission.payer(now, peer, message, bytes), Size::new(lane, bytes, message.memory_bytes()));
@@ -89,18 +85,14 @@ impl Sockets {
                 ((account, lane), Some(admission.opens(account).since(now)).filter(|wait| !wait.is_zero()));
             let is_first = place
                 .map_or(!self.waiting.has_line(key), |place| place.key == key || !self.waiting.has_line(key));
-            let mut queue = queues.of(part);
-            let refusing = queue.as_mut().filter(|_| is_first && Queue::may_refuse(payer, message));
-            let refusal =
-                refusing.and_then(|queue| queue.refusal(now, payer, message, now.since(*ready_since)));
-            let has_room = wait.is_none() && queue.is_none_or(|queue| queue.has_room(payer, size));
-            let is_taken = is_first && (refusal.is_some() || has_room);
+            let has_room = wait.is_none() && queues.of(part).is_none_or(|queue| queue.has_room(payer, size));
+            let is_taken = is_first && has_room;
             if let Some(left) = place.take_if(|place| is_taken || place.key != key) {
                 self.waiting.leave(now.0, left);
                 self.turns.push(left.key, Reader::Line(left.key), Duration::ZERO);
             }
             if is_taken {
-                return Some(Arrival { part, payer, size, bytes, refusal, message: unread.pop_front()?.1 });
+                return Some(Arrival { part, payer, size, bytes, message: unread.pop_front()?.1 });
             }
             place.get_or_insert_with(|| self.waiting.join(now.0, key, id));
             if is_first && let Some((_, last_moved)) = self.waiting.first(key) {

@@ -1,12 +1,12 @@
-//! Rule L10: what a member keeps, and what it tells the client.
+//! What a member keeps, and what it tells the client.
 
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Input};
+use keel_machine::Action;
 use keel_proof::Entry;
 use keel_wire::Message;
 use keel_wire::consensus::{Intent, ToMember};
-use keel_wire::reply::{Declined, Reply, Wait};
+use keel_wire::reply::{Declined, Reply};
 
 use crate::peers::futile;
 use crate::stage::{MOMENT, Stage};
@@ -22,23 +22,7 @@ fn reply_to(stage: &mut Stage, entry: Entry) -> Option<Reply> {
 }
 
 #[test]
-fn a_leader_that_stays_full_refuses_the_user_who_filled_it_unchecked_and_tells_another_to_wait() {
-    let mut stage = leading_with_a_full_window();
-    let entry = request(&mut stage);
-    assert_eq!(reply_to(&mut stage, entry), None);
-    stage.run_for(4 * MOMENT);
-    let [mut forged, anothers] = [1, 2].map(|author| stage.peers.entry(author, stage.now.time, futile()));
-    forged.signed.request.nonce += 1000;
-    let refusal = reply_to(&mut stage, forged);
-    assert!(
-        matches!(refusal, Some(Reply::Declined(Declined::Busy(wait))) if !wait.retry().is_zero()),
-        "{refusal:?}"
-    );
-    assert!(matches!(reply_to(&mut stage, anothers), Some(Reply::Kept(_))));
-}
-
-#[test]
-fn a_member_with_no_quorum_says_so_whether_or_not_it_has_room() {
+fn a_member_with_no_quorum_says_so() {
     let mut stage = leading_with_a_full_window();
     (0..10).for_each(|_| stage.run_alone(MOMENT));
     for author in [1, 2] {
@@ -74,16 +58,4 @@ fn a_witness_answers_a_request_that_is_decided_already() {
     let is_answer =
         |action: &Action| matches!(action, Action::Send(_, Message::Reply(_, Reply::Answer { .. })));
     assert!(stage.actions.iter().any(is_answer));
-}
-
-#[test]
-fn a_member_tells_of_a_crowd_for_as_long_as_it_hears_of_one() {
-    let (mut stage, mut tip) = settled();
-    let wait = Wait::new(Duration::from_secs(4), Duration::from_secs(9));
-    stage.handle(Input::Event(Event::Crowd(wait)));
-    for word in [Some(Reply::Kept(wait)), None] {
-        let entry = request(&mut stage);
-        assert_eq!(reply_to(&mut stage, entry), word);
-        lead(&mut stage, &mut tip, Duration::from_secs(1));
-    }
 }
