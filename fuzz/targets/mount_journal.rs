@@ -37,7 +37,7 @@ fn seeds() -> [Vec<u8>; 2] {
 /// Writes a journal, and returns each state that the file had.
 fn write(folder: &Path, steps: Vec<Step>) -> io::Result<Vec<Vec<u8>>> {
     let (mut spool, time) = (Spool::open(folder)?, Timestamp { seconds: 0, nanos: 0 });
-    let (mut log, _) = Log::open(folder, &spool)?;
+    let mut log = Log::open(folder, &Log::recover(folder, &spool)?)?;
     let mut change = Change::new("file".into(), Attributes::bare(Kind::File), None);
     log.append(&[(TOKEN, Event::Begun(change.clone()))])?;
     let (mut file, mut states) = (Vec::new(), vec![Vec::new()]);
@@ -88,11 +88,12 @@ fn check((steps, to_log, to_bytes, about, notices): Input) -> io::Result<()> {
         drop((journal.notices()?, journal.unsaved()));
     }
 
-    let recovered = match Log::open(folder, &Spool::open(folder)?) {
+    let recovered = match Log::recover(folder, &Spool::open(folder)?) {
         Err(error) if !to_log.is_empty() && error.to_string().contains("is damaged") => return Ok(()),
         Err(error) if !to_log.is_empty() && error.to_string().contains("is in format") => return Ok(()),
-        opened => opened?.1,
+        recovered => recovered?,
     };
+    Log::open(folder, &recovered)?;
     let file = recovered.changes.first().map(|(_, change)| bytes_of(change)).transpose()?;
     assert!(file.iter().all(|file| states.contains(file)));
     let is_told = !to_bytes.is_empty() && recovered.cut_short == ["file"];
