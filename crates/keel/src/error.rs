@@ -27,7 +27,6 @@ struct Details {
 /// The file, folder or user that an error is about.
 #[derive(Debug)]
 enum Culprit {
-    InTheWay(String),
     Changed(String, Version),
     /// The key that the catalog has for a name which a private project will not go by.
     Claimed(PublicKey),
@@ -114,7 +113,7 @@ impl Error {
 
     /// If a save would have given a file and a folder one name, the path of the one that is there.
     pub fn obstacle(&self) -> Option<&str> {
-        if let Some(Culprit::InTheWay(path)) = &self.0.culprit { Some(path) } else { None }
+        if let Cause::InTheWay { obstacle, .. } = &self.0.cause { Some(obstacle) } else { None }
     }
 
     /// If a folder is no longer as it was [shown](crate::Shown), a path in it and the version that was saved there since.
@@ -156,12 +155,8 @@ impl Error {
     }
 
     pub(crate) fn in_the_way(wanted: &Address, obstacle: String) -> Self {
-        let kind = if obstacle.ends_with('/') { "folder" } else { "file" };
-        let words = format!(
-            "not saved: {wanted}: the {kind} {} is in the way, and a file and a folder cannot share a name",
-            wanted.with_path(&obstacle)
-        );
-        Self::conflict_with(Culprit::InTheWay(obstacle)).saying(words)
+        Self::from(Cause::InTheWay { project: wanted.project.clone(), obstacle })
+            .about(format!("not saved: {wanted}"))
     }
 
     pub(crate) fn changed_since_shown(file: Address, version: &Version) -> Self {

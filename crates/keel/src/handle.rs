@@ -108,6 +108,19 @@ impl Keel {
         keel
     }
 
+    /// The same user, for one act that takes many calls. Fresh reads have every save that ended before this call, so only
+    /// the first of them in each ring takes a round trip between sites.
+    pub fn for_one_call(&self) -> Self {
+        Self(self.0.for_one_call())
+    }
+
+    /// The same user, who may give a file and a folder one name, as S3 does. No disk can hold such a pair.
+    pub fn with_any_names(&self) -> Self {
+        let mut keel = self.clone();
+        keel.0.user = keel.0.user.with_any_names();
+        keel
+    }
+
     /// Whether this answer has every save that ended before it was asked for, or before the start of a job.
     pub fn is_fresh<T>(&self, answer: &Certified<T>) -> bool {
         self.0.recency == Recency::Fresh || self.0.recency == Recency::Newest && answer.age.is_zero()

@@ -80,8 +80,20 @@ impl Project {
         project
     }
 
+    /// The same project, whose reads take the nearest server's word. It is for a guess that the ring will check.
+    pub fn nearby(&self) -> Self {
+        let mut project = self.clone();
+        project.keel.recency = Recency::NEVER_BACKWARD;
+        project
+    }
+
     /// The file, link or folder at this path. If a file and a folder have one name, a final slash picks the folder.
     pub async fn stat(&self, path: &str) -> Result<Entry> {
+        let project = Self { keel: self.keel.for_one_call(), record: Arc::clone(&self.record), ..*self };
+        project.find_entry(path).await
+    }
+
+    async fn find_entry(&self, path: &str) -> Result<Entry> {
         let ((user, recency), prefix) = ((&self.keel.reader, self.keel.recency), folder_prefix(path));
         let find = async {
             if path != prefix
@@ -211,7 +223,7 @@ impl Project {
             Saved::of(user.submit(&user.prepare_staged(&to, staged, Condition::Absent, labels).await?).await?)
         };
         match self.keel.updating(copy).await {
-            Err(error) if error.kind() == crate::ErrorKind::Conflict => Ok(false),
+            Err(error) if error.latest().is_some() => Ok(false),
             saved => saved.map(|_| true),
         }
     }
@@ -236,10 +248,11 @@ impl Project {
         if from.ends_with('/') || to.ends_with('/') {
             return Err(Error::invalid("only a file or a link can be renamed in one step, and not a folder"));
         }
+        let reader = self.keel.before_update();
         let rename = async {
             let (moved, replaced) = tokio::try_join!(
-                user.stat(&source, Pick::Latest, Recency::Fresh),
-                user.stat_stored(&target, Pick::Latest, Recency::Fresh),
+                reader.stat(&source, Pick::Latest, Recency::Fresh),
+                reader.stat_stored(&target, Pick::Latest, Recency::Fresh),
             )?;
             let moved = moved.value.and_then(|version| Some((version.content?, version)));
             let (content, moved) = moved.ok_or_else(|| self.no_file(from))?;
@@ -353,6 +366,13 @@ impl Project {
             return Err(Error::from(Cause::ReadOnly).about(self.address(path)));
         }
         Ok(Self { keel: self.keel.for_one_call(), record: Arc::clone(&self.record), follows_links: false })
+    }
+
+    /// See [`keel_client::User::keeping_pairs`].
+    pub(crate) fn keeping_pairs<'a>(&self, paths: impl Iterator<Item = &'a str> + Clone) -> Self {
+        let mut project = self.clone();
+        project.keel.user = project.keel.user.keeping_pairs(paths);
+        project
     }
 
     /// Whether it has lost its name, and was opened as `NAME~ID`.

@@ -97,7 +97,7 @@ impl Handle {
 
     fn of(profile: Profile, user: User, shared: Arc<Shared>) -> Self {
         let Settings { recency, is_fresh_once, patience, .. } = shared.settings;
-        let user = patience.map_or(user.clone(), |patience| user.with_patience(patience));
+        let user = patience.map_or(user.clone(), |patience| user.with_patience(patience)).keeping_a_tree();
         let reader = if is_fresh_once { user.since_now() } else { user.clone() };
         let floors = FloorStore::new(profile.clone(), user.clone());
         let (next_files, just_listed) = Default::default();
@@ -159,6 +159,11 @@ impl Handle {
             handle.is_fresh_once = true;
         }
         handle
+    }
+
+    /// The user for the reads on which an update rests. A job's one fresh round may be long past, but a call's is not.
+    pub(crate) fn before_update(&self) -> &User {
+        if self.shared.settings.is_fresh_once { &self.user } else { &self.reader }
     }
 
     /// A number that rises whenever any program of this profile has seen a newer state.

@@ -14,7 +14,7 @@ use keel::exact::{
     Content, Exact, LEASES, MOUNT_LABEL as LABEL, News, Part, Renaming, RequestKey, Round, Upload,
 };
 use keel::raw::PLACE_LABEL;
-use keel::{Attributes, Entry, ErrorKind, Kind, Project, Timestamp, Version, VersionNumber};
+use keel::{Attributes, Condition, Entry, ErrorKind, Kind, Project, Timestamp, Version, VersionNumber};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::AsyncRead;
@@ -22,7 +22,7 @@ use tokio_util::io::StreamReader;
 
 use crate::journal::{Attempt, Contents, Source, Token};
 use crate::remote::{
-    Holder, Item, Label, Reader, Remote, SHARES, Save, Stored, Turn, Uploaded, is_of_leases,
+    Guard, Holder, Item, Label, Reader, Remote, Request, SHARES, Save, Stored, Turn, Uploaded, is_of_leases,
 };
 use crate::tree::folders_of;
 use crate::{Error, Result};
@@ -254,6 +254,28 @@ impl Remote for Cluster {
         self.moved_together(files)?;
         Ok(self.exact.rename(files).await?)
     }
+
+    /// A private file's move needs a tag, which is made from the stored version.
+    fn content_to_move(&self, uploaded: &Uploaded) -> Option<Content> {
+        uploaded.downcast_ref().filter(|_| !self.project.is_private()).map(Upload::content)
+    }
+
+    fn can_guard(&self, path: &str, guards: &[Guard]) -> bool {
+        self.exact.can_guard(path, &guards_in_keel(guards))
+    }
+
+    async fn rename_provided(
+        &self,
+        files: &[Renaming],
+        guards: &[Guard],
+        after: Option<Request>,
+    ) -> Result<Vec<VersionNumber>> {
+        match self.exact.rename_provided(files, guards_in_keel(guards), request_in_keel(after)).await {
+            // The ring has split, and may only have lost the leases.
+            Err(error) if error.kind() == ErrorKind::CrossesRings => Err(Error::Conflict),
+            moved => Ok(moved?),
+        }
+    }
 }
 
 struct OpenSource {
@@ -297,8 +319,20 @@ impl Reader for OpenSource {
 }
 
 fn in_keel(Turn { after, on_sent }: Turn<'_>) -> keel::exact::Turn<impl FnOnce(RequestKey)> {
-    let after = after.map(|request| *request.downcast_ref().expect("`on_sent` was given it"));
-    keel::exact::Turn { after, on_sent: move |request| on_sent(Arc::new(request)) }
+    keel::exact::Turn { after: request_in_keel(after), on_sent: move |request| on_sent(Arc::new(request)) }
+}
+
+fn request_in_keel(request: Option<Request>) -> Option<RequestKey> {
+    request.map(|request| *request.downcast_ref().expect("`on_sent` was given it"))
+}
+
+fn guards_in_keel(guards: &[Guard]) -> Vec<keel::exact::Guard> {
+    use keel::exact::Guard::{NothingBelow, Path};
+    Vec::from_iter(guards.iter().map(|guard| match guard {
+        Guard::NoLease(name) => Path(lease_of(name), Condition::Absent),
+        Guard::NoLeaseBelow(folder) => NothingBelow(folder_of_lease(folder)),
+        Guard::NoSuchFolder(folder) => NothingBelow(folder.clone()),
+    }))
 }
 
 fn or_none<T>(result: keel::Result<T>) -> keel::Result<Option<T>> {

@@ -1,9 +1,10 @@
 //! Passes the kernel's requests to a volume.
 //!
-//! The kernel checks permissions. It passes on each write at once, so that a kill loses none.
+//! The kernel passes on each write at once, so that a kill loses none.
 //!
-//! It caches no name, and no folder's attributes. Another program of the user's may see a newer state at any moment, and
-//! nothing could tell the kernel before that program's next call.
+//! It caches no file's name, and no folder's attributes. Another program of the user's may see a newer state at any moment,
+//! and nothing could tell the kernel before that program's next call. So permissions are checked here, or the kernel would
+//! ask about each folder on the way. Only the mount's owner can reach it, and she may always read and search.
 
 use std::ffi::OsStr;
 use std::io;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::lock_table::Lock;
+use crate::permissions::Caller;
 use crate::process::{self, Process};
 use crate::tree::{Inode, wall_time};
 use crate::volume::{Description, Listed, NAME_BYTES, New, Stat, Volume};
@@ -160,12 +162,37 @@ impl Shared {
         Duration::from_secs(if self.volume.is_fixed() { 3600 } else { 0 })
     }
 
-    async fn make(&self, parent: INodeNo, name: &str, new: New<'_>) -> Result<Stat, Errno> {
+    async fn make(&self, caller: Caller, parent: INodeNo, name: &str, new: New<'_>) -> Result<Stat, Errno> {
+        self.require_writable(caller, parent.0).await.map_err(|error| self.errno(parent.0, error))?;
         self.volume.make(parent.0, name, new).await.map_err(|error| self.errno(parent.0, error))
     }
 
+    /// Fails unless the caller may change this file's bytes, or this folder's names.
+    async fn require_writable(&self, caller: Caller, inode: Inode) -> crate::Result<()> {
+        if caller == Caller::Root {
+            return Ok(());
+        }
+        caller.require(AccessFlags::W_OK, self.volume.stat_anew(inode).await?)
+    }
+
+    /// A folder that gets another parent is changed too.
+    async fn require_movable(&self, caller: Caller, from: (Inode, &str), to: Inode) -> crate::Result<()> {
+        self.require_writable(caller, from.0).await?;
+        if from.0 != to {
+            self.require_writable(caller, to).await?;
+            if let Some(folder) = self.volume.folder_at(from) {
+                self.require_writable(caller, folder).await?;
+            }
+        }
+        Ok(())
+    }
+
     fn reply_entry(&self, reply: ReplyEntry, found: Result<Stat, Errno>) {
-        let (stat, lifetime) = (or_reply!(reply, found), self.names_lifetime());
+        let stat = or_reply!(reply, found);
+        let mut lifetime = self.names_lifetime();
+        if stat.attributes.kind == Kind::Folder {
+            lifetime = lifetime.max(self.volume.keep_name(stat.inode));
+        }
         reply.entry_with_ttls(
             &self.attributes_lifetime(&stat),
             &lifetime,
@@ -193,7 +220,8 @@ impl Filesystem for Fuse {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (name, thread) = (or_reply!(reply, text(name)), request.pid());
         self.run(|shared| async move {
-            let found = or_reply!(reply, shared, parent, shared.volume.lookup(parent.0, &name).await);
+            let found =
+                or_reply!(reply, shared, parent, shared.volume.lookup_by_kept_names(parent.0, &name).await);
             shared.volume.note_lookup(thread, parent.0, &name, found.map(|stat| stat.inode));
             let absent = if name.len() > NAME_BYTES { Errno::ENAMETOOLONG } else { Errno::ENOENT };
             shared.reply_entry(reply, found.ok_or(absent));
@@ -206,6 +234,7 @@ impl Filesystem for Fuse {
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         self.run(|shared| async move {
+            or_reply!(reply, shared, inode, shared.volume.check_way(inode.0).await);
             let stat = or_reply!(reply, shared, inode, shared.volume.stat_anew(inode.0).await);
             reply.attr(&shared.attributes_lifetime(&stat), &shared.attributes(stat));
         });
@@ -221,6 +250,14 @@ impl Filesystem for Fuse {
         _: bool,
         reply: ReplyAttr,
     ) {
+        let caller = Caller::of(request);
+        if caller != Caller::Root && set.uid.is_some_and(|user| user != self.0.owner.0) {
+            return reply.error(Errno::EPERM);
+        }
+        if set.size.is_some() && file.is_none_or(|file| file.0 & 1 == 0) {
+            let stat = or_reply!(reply, self.0, inode, self.0.volume.stat(inode.0));
+            or_reply!(reply, self.0, inode, caller.require(AccessFlags::W_OK, stat));
+        }
         let [modified, accessed] = [set.mtime, set.atime].map(|time| match time? {
             TimeOrNow::SpecificTime(time) => Some(timestamp(time)),
             TimeOrNow::Now => Some(wall_time()),
@@ -229,8 +266,21 @@ impl Filesystem for Fuse {
             self.0.volume.note_user(inode.0, &self.0.caller(request.pid(), inode.0), false, true);
         }
         let description = Description { size: set.size, mode: set.mode.map(bits), modified, accessed };
-        let stat = or_reply!(reply, self.0, inode, self.0.volume.describe(inode.0, description));
-        reply.attr(&self.0.attributes_lifetime(&stat), &self.0.attributes(stat));
+        self.run(|shared| async move {
+            or_reply!(reply, shared, inode, shared.volume.check_way(inode.0).await);
+            let stat = or_reply!(reply, shared, inode, shared.volume.describe(inode.0, description));
+            reply.attr(&shared.attributes_lifetime(&stat), &shared.attributes(stat));
+        });
+    }
+
+    fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
+        let caller = Caller::of(request);
+        self.run(|shared| async move {
+            or_reply!(reply, shared, inode, shared.volume.check_way(inode.0).await);
+            let stat = or_reply!(reply, shared, inode, shared.volume.stat_anew(inode.0).await);
+            or_reply!(reply, shared, inode, caller.require(wanted, stat));
+            reply.ok();
+        });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
@@ -243,7 +293,7 @@ impl Filesystem for Fuse {
 
     fn mknod(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         kind: FileType,
@@ -254,17 +304,19 @@ impl Filesystem for Fuse {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
+        let caller = Caller::of(request);
         let name =
             or_reply!(reply, if kind == FileType::RegularFile { text(name) } else { Err(Errno::EPERM) });
         self.run(|shared| async move {
-            let made = shared.make(parent, &name, New::File { mode: bits(mode), is_exclusive: true }).await;
+            let made =
+                shared.make(caller, parent, &name, New::File { mode: bits(mode), is_exclusive: true }).await;
             shared.reply_entry(reply, made.inspect(|stat| shared.volume.close(stat.inode, true)));
         });
     }
 
     fn mkdir(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -273,15 +325,19 @@ impl Filesystem for Fuse {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
+        let caller = Caller::of(request);
         let name = or_reply!(reply, text(name));
         self.run(|shared| async move {
-            shared.reply_entry(reply, shared.make(parent, &name, New::Folder { mode: bits(mode) }).await);
+            shared.reply_entry(
+                reply,
+                shared.make(caller, parent, &name, New::Folder { mode: bits(mode) }).await,
+            );
         });
     }
 
     fn symlink(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         target: &Path,
@@ -289,9 +345,11 @@ impl Filesystem for Fuse {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
+        let caller = Caller::of(request);
         let (name, target) = (or_reply!(reply, text(name)), target.as_os_str().as_bytes().to_vec());
         self.run(|shared| async move {
-            shared.reply_entry(reply, shared.make(parent, &name, New::Link { target: &target }).await);
+            shared
+                .reply_entry(reply, shared.make(caller, parent, &name, New::Link { target: &target }).await);
         });
     }
 
@@ -308,12 +366,13 @@ impl Filesystem for Fuse {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
+        let caller = Caller::of(request);
         let name = or_reply!(reply, text(name));
         let thread = request.pid();
         self.run(|shared| async move {
             let new = New::File { mode: bits(mode), is_exclusive: flags.0 & libc::O_EXCL != 0 };
             let (stat, lifetime) =
-                (or_reply!(reply, shared.make(parent, &name, new).await), shared.names_lifetime());
+                (or_reply!(reply, shared.make(caller, parent, &name, new).await), shared.names_lifetime());
             let opened = shared.note_open(thread, stat.inode, flags);
             let (kept, attributes) = (shared.attributes_lifetime(&stat), shared.attributes(stat));
             reply.created_with_ttls(
@@ -327,17 +386,21 @@ impl Filesystem for Fuse {
         });
     }
 
-    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let caller = Caller::of(request);
         let name = or_reply!(reply, text(name));
         self.run(|shared| async move {
+            or_reply!(reply, shared, parent, shared.require_writable(caller, parent.0).await);
             or_reply!(reply, shared, parent, shared.volume.remove(parent.0, &name, false).await);
             reply.ok();
         });
     }
 
-    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let caller = Caller::of(request);
         let name = or_reply!(reply, text(name));
         self.run(|shared| async move {
+            or_reply!(reply, shared, parent, shared.require_writable(caller, parent.0).await);
             or_reply!(reply, shared, parent, shared.volume.remove(parent.0, &name, true).await);
             reply.ok();
         });
@@ -354,6 +417,7 @@ impl Filesystem for Fuse {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
+        let caller = Caller::of(request);
         let (name, new_name) = (or_reply!(reply, text(name)), or_reply!(reply, text(new_name)));
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return reply.error(Errno::EINVAL);
@@ -364,6 +428,8 @@ impl Filesystem for Fuse {
             self.0.volume.note_replacer(source, target, &self.0.caller(request.pid(), target));
         }
         self.run(|shared| async move {
+            let is_allowed = shared.require_movable(caller, (parent.0, &name), new_parent.0);
+            or_reply!(reply, shared, parent, is_allowed.await);
             let rename = shared.volume.rename((parent.0, &name), (new_parent.0, &new_name), flags.is_empty());
             or_reply!(reply, shared, parent, rename.await);
             reply.ok();
@@ -371,9 +437,14 @@ impl Filesystem for Fuse {
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let caller = Caller::of(request);
         let writes = flags.acc_mode() != OpenAccMode::O_RDONLY;
         let thread = request.pid();
         let open = move |shared: &Shared, reply: ReplyOpen| {
+            if writes {
+                let stat = or_reply!(reply, shared, inode, shared.volume.stat(inode.0));
+                or_reply!(reply, shared, inode, caller.require(AccessFlags::W_OK, stat));
+            }
             or_reply!(reply, shared, inode, shared.volume.open(inode.0, writes));
             reply.opened(shared.new_handle(writes, thread), shared.note_open(thread, inode.0, flags));
         };
@@ -544,8 +615,11 @@ impl Filesystem for Fuse {
         self.fsync(request, inode, folder, false, reply);
     }
 
-    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        reply.opened(FileHandle(self.0.next_handle.fetch_add(1, Ordering::Relaxed)), FopenFlags::empty());
+    fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.run(|shared| async move {
+            or_reply!(reply, shared, inode, shared.volume.check_way(inode.0).await);
+            reply.opened(FileHandle(shared.next_handle.fetch_add(1, Ordering::Relaxed)), FopenFlags::empty());
+        });
     }
 
     fn readdir(

@@ -28,6 +28,7 @@ mod lock_table;
 mod mount;
 mod order;
 mod pending;
+mod permissions;
 mod process;
 mod remote;
 #[cfg(test)]

@@ -131,7 +131,6 @@ impl Mount {
         config.mount_options = vec![
             MountOption::FSName(format!("keel://{}", about.project)),
             MountOption::Subtype("keel".into()),
-            MountOption::DefaultPermissions,
             MountOption::NoAtime,
             MountOption::NoDev,
             MountOption::NoSuid,

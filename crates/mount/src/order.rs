@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 use std::time::Duration;
 
+use keel::VersionNumber;
+use keel::exact::Content;
 use tokio::sync::watch;
 
 use crate::journal::Token;
@@ -52,9 +54,19 @@ pub enum Progress {
         request: Request,
         path: String,
         depth: u64,
+        /// What it saves, if a move can name that.
+        coming: Option<Coming>,
     },
     /// So have all the places before it. The journal may not know yet.
     Applied,
+}
+
+/// A version whose save is on its way.
+#[derive(Clone, Copy)]
+pub struct Coming {
+    pub revision: u64,
+    pub number: VersionNumber,
+    pub content: Content,
 }
 
 impl Order {

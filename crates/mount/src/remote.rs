@@ -77,6 +77,15 @@ impl Turn<'_> {
     pub const ANY: Self = Self { after: None, on_sent: &|_| {} };
 }
 
+/// What Keel checks as it moves files. Leases are named as for [`Remote::lease`], and one that has lapsed counts too.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Guard {
+    NoLease(String),
+    /// Neither this folder nor anything below it has a lease.
+    NoLeaseBelow(String),
+    NoSuchFolder(String),
+}
+
 pub struct Save<'a> {
     pub path: &'a str,
     /// The path's latest version, which may be a delete or 0.
@@ -154,4 +163,19 @@ pub trait Remote: Send + Sync + 'static {
 
     /// Returns each file's new version. It fails with `EXDEV`, and moves nothing, if a file would change rings.
     async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>>;
+
+    /// The content by which a move can name this upload's version before that is saved, if it can.
+    fn content_to_move(&self, uploaded: &Uploaded) -> Option<Content>;
+
+    /// Whether the ring of this path can check these guards.
+    fn can_guard(&self, path: &str, guards: &[Guard]) -> bool;
+
+    /// As [`Self::rename`], in one request. It is a conflict unless the guards hold, and no file gets a folder's name.
+    /// `after` is as in a [`Turn`].
+    async fn rename_provided(
+        &self,
+        files: &[Renaming],
+        guards: &[Guard],
+        after: Option<Request>,
+    ) -> Result<Vec<VersionNumber>>;
 }

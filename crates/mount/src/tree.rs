@@ -46,6 +46,8 @@ pub struct Node {
     pub references: u64,
     /// Until then, a file that has not been opened does not count as shown: a rename looks its target up unasked.
     pub is_news_until: Duration,
+    /// Until then, the kernel may come to this folder by a name that it has kept.
+    pub is_kept_until: Duration,
     pub opens: u32,
     pub writers: u32,
     /// Whether a program has asked for a lock on it.
@@ -121,6 +123,7 @@ impl Node {
             token: None,
             references: 0,
             is_news_until: Duration::ZERO,
+            is_kept_until: Duration::ZERO,
             opens: 0,
             writers: 0,
             is_for_locking: false,

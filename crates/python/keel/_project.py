@@ -1,7 +1,9 @@
 """A user's connections, and the calls on one project."""
 
+import contextlib
 import os
 from collections.abc import Iterator, Mapping
+from contextvars import ContextVar
 from datetime import timedelta
 from functools import partial
 from typing import Literal
@@ -11,6 +13,9 @@ from ._process import PerProcess, native
 from ._reader import Reader
 from ._values import Entry, Saved, Version, entry_of, version_of
 from ._writer import Writer, labels_of
+
+# The user whose call is under way in this task, and the connections that the parts of that call share.
+_call: ContextVar[tuple["Keel", _native.Keel] | None] = ContextVar("call", default=None)
 
 
 class Keel:
@@ -55,7 +60,21 @@ class Keel:
         return self._native.get().projects().wait()
 
     def _named(self, name: str, follow_links: bool = False) -> _native.Project:
-        return self._native.get().project(name, follow_links)
+        return (self._of_the_call() or self._native.get()).project(name, follow_links)
+
+    def _of_the_call(self) -> _native.Keel | None:
+        call = _call.get()
+        return call[1] if call is not None and call[0] is self else None
+
+    @contextlib.contextmanager
+    def _one_call(self, any_names: bool = False) -> Iterator[None]:
+        """Within it, only the first read takes a round trip between sites. `any_names` is as in S3."""
+        native = self._of_the_call() or self._native.get().for_one_call()
+        token = _call.set((self, native.with_any_names() if any_names else native))
+        try:
+            yield
+        finally:
+            _call.reset(token)
 
 
 class Project:

@@ -55,6 +55,14 @@ impl Keel {
         Project(Owned::new(Arc::new(named)))
     }
 
+    fn for_one_call(&self) -> Self {
+        Self(Owned::new(self.0.for_one_call()))
+    }
+
+    fn with_any_names(&self) -> Self {
+        Self(Owned::new(self.0.with_any_names()))
+    }
+
     fn is_secret(&self, start: Vec<u8>) -> Call {
         let keel = self.0.clone();
         Call::new(async move { keel.is_secret(&start).await })

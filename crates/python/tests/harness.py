@@ -25,3 +25,11 @@ def run(*command, **options):
     done = subprocess.run(list(map(str, command)), capture_output=True, timeout=300, **options)
     assert done.returncode == 0, (done.stdout + done.stderr).decode()
     return done.stdout
+
+
+def pipe_by_any_name(fs, files):
+    """Saves files even if one then shares its name with a folder, as S3 may."""
+    with fs.keel._one_call(any_names=True):
+        for path, data in files.items():
+            name, _, inside = path.partition("/")
+            fs.keel.project(name).write(inside, data)

@@ -15,7 +15,7 @@ import keel
 import pytest
 import zarr
 from fsspec.implementations.cached import LocalTempFile
-from harness import run
+from harness import pipe_by_any_name, run
 
 
 @pytest.fixture(params=["simplecache", "filecache"])
@@ -156,7 +156,7 @@ def test_a_cache_shows_each_change_that_was_made_through_it(fs, cache, name, tmp
 
 def test_a_mapper_and_a_cache_never_take_a_folder_for_the_file_of_its_name(fs, cache, name):
     for layer in [fs, cache]:
-        fs.pipe({f"{name}/x": b"file", f"{name}/x/k": b"key"})
+        pipe_by_any_name(fs, {f"{name}/x": b"file", f"{name}/x/k": b"key"})
         layer.get_mapper(f"{name}/x/").clear()
         with pytest.raises(IsADirectoryError):
             layer.pipe(f"{name}/x/", b"other")

@@ -79,7 +79,7 @@ def test_nothing_is_erased_for_good_unasked(user, project, name):
 
 
 # S3's own rules allow such a pair, and any key.
-@through(Command, Sync, Web, Mount, RT2=[Python, Library])
+@through(Command, Sync, Web, Mount, Python, Library)
 def test_no_file_has_a_folders_name(user, project, name):
     project.write("d/folder/a", b"1"), project.write("d/file", b"1")
     user.add(f"{name}/d", "new", b"2")

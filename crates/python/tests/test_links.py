@@ -6,7 +6,7 @@ import dask.dataframe
 import keel
 import pandas
 import pytest
-from harness import run
+from harness import pipe_by_any_name, run
 
 
 @pytest.fixture
@@ -83,7 +83,7 @@ def test_no_pattern_passes_over_a_link_that_cannot_be_followed(fs, top, tmp_path
 
 
 def test_what_was_saved_behind_a_link_does_not_pass_for_its_folder(fs, top):
-    fs.pipe(f"{top}/years/linked/new", b"")
+    pipe_by_any_name(fs, {f"{top}/years/linked/new": b""})
     for call, path in [(fs.ls, "linked"), (fs.find, "linked"), (fs.glob, "linked/*")]:
         with pytest.raises(keel.Invalid, match="is a link"):
             call(f"{top}/years/{path}")

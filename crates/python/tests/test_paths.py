@@ -13,7 +13,7 @@ import fsspec
 import keel
 import pytest
 import zarr
-from harness import run
+from harness import pipe_by_any_name, run
 
 
 def test_brackets_in_a_name_reach_no_neighbour(fs, name):
@@ -71,7 +71,7 @@ def test_a_folder_keeps_its_permissions_and_its_empty_folders(fs, name, tmp_path
 
 
 def test_a_final_slash_names_the_folder_and_not_the_file(fs, name):
-    fs.pipe({f"{name}/x": b"", f"{name}/x/a": b""})
+    pipe_by_any_name(fs, {f"{name}/x": b"", f"{name}/x/a": b""})
     fs.rm(f"{name}/x/", recursive=True)
     with pytest.raises(keel.NotFound):
         fs.rm(f"{name}/x/", recursive=True)
@@ -161,7 +161,7 @@ def test_a_name_with_a_final_slash_is_never_the_file_without_it(fs, project):
     for save in [partial(fs.put_file, __file__), partial(fs.cp_file, file), partial(fs.open, mode="wb"), fs.touch]:
         with pytest.raises(IsADirectoryError):
             save(f"{project.name}/into/")
-    project.write("d/", b"odd")
+    pipe_by_any_name(fs, {slashed: b"odd"})
     assert fs.cat(project.name, recursive=True) == {file: b"file", slashed: b"odd"}
 
 
@@ -176,7 +176,7 @@ def test_a_folder_cannot_move_into_itself(fs, name, form):
 def test_a_file_with_a_folders_name_is_not_left_out(fs, name, tmp_path):
     (tmp_path / "t/x").mkdir(parents=True), (tmp_path / "t/x/f").write_text("f")
     run("keel", "cp", "-r", tmp_path / "t", f"keel://{name}/t")
-    fs.pipe(f"{name}/t/x", b"x")
+    pipe_by_any_name(fs, {f"{name}/t/x": b"x"})
     assert (fs.find(f"{name}/t"), fs.glob(f"{name}/t/*/")) == ([f"{name}/t/x", f"{name}/t/x/f"], [f"{name}/t/x"])
     for source in ["t", "t/x", "t/*"]:
         with pytest.raises(keel.Invalid, match="both a file and a folder"):

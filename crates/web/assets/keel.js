@@ -6,6 +6,10 @@ const REFRESH_MS = 2000;
 // A browser opens six connections to a host, and the pages need some of them.
 const PARALLEL_UPLOADS = 4;
 
+const CONFLICT = 409;
+// A larger file is not sent a second time.
+const RESENT_BYTES = 8_000_000;
+
 const parse = (html) => new DOMParser().parseFromString(html, "text/html");
 const failureIn = (html) => parse(html).getElementById("failure")?.textContent ?? "keel web gave no reason";
 
@@ -104,7 +108,7 @@ class Uploads {
     if (this.#running === 0) refresh().catch(() => {});
   }
 
-  async #save(upload) {
+  async #save(upload, isRetry = false) {
     const name = encodeURIComponent(upload.path);
     const path = this.#panel.dataset.folder + hex(upload.path);
     // The page has a moment for each ring, which begins with that ring's first path.
@@ -131,7 +135,15 @@ class Uploads {
       if (!answers.has(whose)) answers.set(whose, this.#ask(upload.path, latest, newer));
       if (!(await answers.get(whose))) throw new Error("Skipped, since it exists.");
     }
-    const receipt = await put(`${this.#panel.dataset.content}${name}&latest=${latest}`, upload);
+    let receipt;
+    try {
+      receipt = await put(`${this.#panel.dataset.content}${name}&latest=${latest}`, upload);
+    } catch (error) {
+      // The nearest server had not heard of someone's new file. Now it has.
+      if (error.cause === CONFLICT && latest === "0" && !isRetry && upload.file.size <= RESENT_BYTES)
+        return this.#save(upload, true);
+      throw error;
+    }
     this.#saved.set(path, receipt.querySelector("data").value);
     return receipt.textContent;
   }
@@ -172,7 +184,7 @@ function put(address, { file, row, signal }) {
     request.onload = () =>
       request.status === 200
         ? resolve(parse(request.responseText).body)
-        : reject(new Error(failureIn(request.responseText)));
+        : reject(new Error(failureIn(request.responseText), { cause: request.status }));
     request.onabort = () =>
       reject(new Error("Cancelled. If it was nearly sent, its history shows whether it was saved."));
     request.onerror = () => reject(new Error("The connection broke. The file's history shows whether it was saved."));

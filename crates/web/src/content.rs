@@ -8,7 +8,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures_util::{FutureExt, TryStreamExt};
+use futures_util::TryStreamExt;
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
 use keel_proof::Document;
 use maud::Markup;
@@ -82,16 +82,15 @@ fn wanted_range(request: &HeaderMap, tag: &ETag, size: u64) -> Option<Range<u64>
 }
 
 /// Tells the script which version an upload would replace: its number, whether it is a live file, its author, and whether it
-/// was made after the page was shown. It fails if a new file of that name would clash with a folder.
+/// was made after the page was shown.
 pub async fn latest(target: Target, Query(page): Query<Page>) -> Result<impl IntoResponse> {
-    let project = target.project.fresh();
     let path = target.path();
-    let (found, room) = tokio::try_join!(project.look_up(path, None), project.require_room(path).map(Ok))?;
-    let is_live = found.as_ref().is_some_and(|version| version.content.is_some());
-    // A file that exists can be saved again, even if another program has given its name to a folder too.
-    if !is_live {
-        room?;
+    let mut found = target.project.nearby().look_up(path, None).await?;
+    // The ring checks the number. Only a question to the user needs a fresh answer.
+    if found.is_some() {
+        found = target.project.fresh().look_up(path, None).await?;
     }
+    let is_live = found.as_ref().is_some_and(|version| version.content.is_some());
     let number = found.as_ref().map_or(0, |version| version.number.0);
     let author = found.as_ref().map(|version| version.author.to_string()).unwrap_or_default();
     let shown = page.shown()?;

@@ -258,6 +258,44 @@ fn the_kernel_keeps_nothing_older_than_the_users_own_save() {
 }
 
 #[test]
+fn a_folders_name_that_the_kernel_keeps_leads_to_nothing_older_than_the_user_has_seen() {
+    run(r#"
+        mkdir -p d/e other/e; echo old > d/e/f; echo other > other/e/f; ln -s other link; mkdir links; cp -P link links/d
+        keel cp -r other keel://demo/t/other; keel mount -b keel://demo/t m
+        while :; do test -e m/d/e/f || :; done & busy=$!
+        for n in 1 2 3; do
+          keel cp -r d keel://demo/t/d; test $(cat m/d/e/f) = old
+          keel rm -r --yes keel://demo/t/d; test ! -e m/d/e; test ! -e m/d; exits 2 'No such' ls m/d/e
+          keel cp -r d keel://demo/t/d; test $(cat m/d/e/f) = old
+          keel sync --delete --force --yes --exclude /other links keel://demo/t; test $(cat m/d/e/f) = other
+          keel rm keel://demo/t/d
+        done
+        kill $busy; wait $busy || :; keel unmount m"#);
+}
+
+#[test]
+fn a_mode_keeps_the_mounts_owner_from_writing_unless_she_is_root() {
+    run(r#"
+        keel mount -b keel://demo m; mkdir -p m/ro/sub m/rw/ro; echo a | tee m/ro/f m/rw/f m/rw/run; chmod 500 m/ro m/rw/ro m/rw/run
+        chmod 400 m/rw/f; echo b >> m/rw/f; test -w m/ro; test ! -x m/rw/f; keel unmount m
+        cp -r "$KEEL_HOME" home; chown -R 65534 .
+        cat > check <<'END'
+        denied() { said=$("$@" 2>&1) && exit 1; test "${said#*Permission denied}" != "$said"; }
+        cd m
+        denied sh -c 'echo c >> rw/f'; denied python3 -c 'import os; os.truncate("rw/f", 0)'
+        denied python3 -c 'import os; os.open("rw/f", os.O_RDONLY | os.O_TRUNC)'
+        denied touch ro/new; denied mkdir ro/new; denied ln -s f ro/new; denied rm -f ro/f; denied rmdir ro/sub
+        denied mv ro/f rw/g; denied mv rw/f ro/g; denied mv rw/ro top; denied rw/f
+        test ! -w rw/f -a ! -w ro -a -w rw -a -x rw/run -a ! -x rw/f -a -x ro; chown 0 rw/f && exit 1
+        echo c >> ro/f; mv rw/ro rw/ro2; rm -f rw/f; chmod 700 ro; touch ro/new
+END
+        export KEEL_HOME=$PWD/home KEEL_JOURNALS=$PWD/journals
+        as_user() { setpriv --reuid 65534 --regid 65534 --clear-groups "$@"; }
+        mounting() { as_user --inh-caps +sys_admin,+dac_override --ambient-caps +sys_admin,+dac_override keel "$@"; }
+        mounting mount -b keel://demo m; PATH=/usr/bin:/bin as_user bash -ex check; mounting unmount m"#);
+}
+
+#[test]
 fn sqlite_at_another_site_leaves_a_running_transaction_alone() {
     run(r#"
         keel project create vault --private --no-recovery-key

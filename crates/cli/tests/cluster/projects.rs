@@ -63,6 +63,16 @@ impl<'a> Shell<'a> {
         succeeds(shell.current_dir(&self.folder).envs(self.places()))
     }
 
+    /// Saves a file in `demo`, even one that then shares its name with a folder, as S3 may.
+    pub fn save_by_any_name(&self, path: &str, text: &'static str) {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut options = keel::Options::default();
+            options.profile = Some(self.profile.folder().into());
+            let keel = keel::Keel::open_with(options).await.unwrap().with_any_names();
+            keel.project("demo").await.unwrap().write(path, text, keel::Condition::Always).await.unwrap();
+        });
+    }
+
     /// Each profile is in an account of its own.
     fn places(&self) -> [(&str, std::path::PathBuf); 2] {
         [

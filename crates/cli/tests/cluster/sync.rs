@@ -437,7 +437,9 @@ fn a_file_can_become_a_folder_and_a_folder_a_file() {
     assert_eq!(shell.script("cat down/edited down/file/a down/folder"), "mine\n2\n2\n");
     shell.script("keel sync --force keel://demo/s down; grep -r mine down/.keel-kept-*; diff -r -x '.keel-kept-*' up down");
 
-    shell.script("echo 3 | keel cp --if-version 2 - keel://demo/s/file; for name in folder/a new; do echo 3 | keel cp - keel://demo/s/$name; done");
+    for path in ["s/file", "s/folder/a", "s/new"] {
+        shell.save_by_any_name(path, "3\n");
+    }
     shell.fails("sync --delete keel://demo/s down", 4, "both a file and a folder");
     assert_eq!(shell.script("cat down/file/a down/folder down/new"), "2\n2\n3\n");
 }

@@ -346,7 +346,7 @@ impl Client {
             person: self.0.visitor.user(),
             start: None,
             mode: None,
-            names: keel_proof::provided::Names::Any,
+            tree: None,
             opened: None,
             is_relaying: false,
             may_expose: Arc::default(),

@@ -51,7 +51,6 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use keel_net::Endpoint;
-use keel_proof::provided::Names;
 use keel_proof::snapshot::At;
 use keel_proof::{
     Committee, Directory, Key, Outcome, ProjectId, PublicKey, Refusal, RequestId, RingId, SecretKey,
@@ -76,7 +75,7 @@ pub use groups::MissedRings;
 pub use left_behind::LeftBehind;
 pub use links::origin_of;
 pub use lister::Lister;
-pub use moves::moves_that_fit;
+pub use moves::{guards_fit, moves_that_fit};
 pub use past::{Change, DeletedFile, DeletedPage, Earlier};
 pub use people::{Access, Identity, IdentityKind};
 use private::PrivateProjects;
@@ -134,7 +133,7 @@ pub struct User {
     start: Option<Arc<start::Start>>,
     mode: Option<Arc<Mode>>,
     /// See [`Self::keeping_a_tree`].
-    names: Names,
+    tree: Option<Arc<tree::Tree>>,
     /// See [`Self::by_name`].
     opened: Option<Arc<(ProjectId, Arc<str>)>>,
     /// Set while one transfer downloads bytes and uploads them again.
@@ -205,7 +204,7 @@ impl Client {
             private: Arc::default(),
             start: None,
             mode: None,
-            names: Names::Any,
+            tree: None,
             opened: None,
             is_relaying: false,
             may_expose: Arc::default(),

@@ -2,16 +2,17 @@
 
 use futures_util::future::try_join_all;
 use keel_proof::content::Content;
-use keel_proof::limits::{ENTRY_BYTES, MOVED_FILES, PATH_BYTES};
+use keel_proof::limits::{ENTRY_BYTES, GUARDS, MOVED_FILES, PATH_BYTES};
 use keel_proof::provided::Guard;
-use keel_proof::{Hash, Key, Move, Op, Outcome, ProjectId, RingId, encode};
+use keel_proof::{Hash, Key, Move, Op, Outcome, ProjectId, RequestKey, RingId, encode};
 
 use super::{Client, User};
 
 use crate::{Certified, Error, Kind, Pick, Recency};
 
-/// The bytes of moves in one request. The rest is room for the request's own key, author and signature, and for three guards.
-const MOVE_BYTES: usize = ENTRY_BYTES - 5 * PATH_BYTES;
+/// The bytes of moves in one request. The rest is room for the request's own key, author and signature, and for its guards.
+const MOVE_BYTES: usize = ENTRY_BYTES - 2 * PATH_BYTES - GUARD_BYTES;
+const GUARD_BYTES: usize = 3 * PATH_BYTES;
 
 impl Client {
     /// The ring that holds this key, as far as this client knows. A fresh read of the key brings that up to date.
@@ -28,15 +29,16 @@ impl User {
         project: ProjectId,
         moves: Vec<(Move, Kind)>,
     ) -> Result<Certified<Outcome>, Error> {
-        self.move_provided(project, moves, Vec::new()).await
+        self.move_provided(project, moves, Vec::new(), None).await
     }
 
-    /// As [`Self::move_files`], if these guards hold.
+    /// As [`Self::move_files`], if these guards hold, and the request `after` has applied.
     pub async fn move_provided(
         &self,
         project: ProjectId,
         moves: Vec<(Move, Kind)>,
         guards: Vec<Guard>,
+        after: Option<RequestKey>,
     ) -> Result<Certified<Outcome>, Error> {
         let prepare = |(mut next, kind)| async move {
             if kind == Kind::Link {
@@ -46,7 +48,7 @@ impl User {
         };
         let moves = try_join_all(moves.into_iter().map(prepare)).await?;
         let key = Key::new(project, moves.first().map_or("", |first| &first.to));
-        self.submit(&self.prepare(key, Op::Move(moves).provided(guards))?).await
+        self.submit(&self.prepare(key, Op::Move(moves).after(after).provided(guards))?).await
     }
 
     /// Replaces the move's content with its stored form, which is all that the ring knows of a private file, and
@@ -67,6 +69,11 @@ impl User {
         next.content = found.value.and_then(|latest| latest.content).unwrap_or(Content::of_chunk(&[]));
         Ok(())
     }
+}
+
+/// Whether any request of moves has room for these guards.
+pub fn guards_fit(guards: &[Guard]) -> bool {
+    guards.len() <= GUARDS && encode(&guards).len() <= GUARD_BYTES
 }
 
 /// How many of the first of these moves one request can carry.

@@ -19,10 +19,13 @@ pub(super) struct Start {
 }
 
 impl Start {
-    /// Whether this query is only for showing files, or the right to see them.
+    /// Whether this query is only for showing files, what the project keeps of them, or the right to see them.
     pub fn applies_to(query: &Query) -> bool {
-        use Query::{History, Latest, List, ListAt, Right, Version};
-        matches!(query, Latest(_) | Version(..) | History { .. } | List { .. } | ListAt { .. } | Right(..))
+        use Query::{History, Latest, Ledger, List, ListAt, Right, Version};
+        matches!(
+            query,
+            Latest(_) | Version(..) | History { .. } | List { .. } | ListAt { .. } | Right(..) | Ledger(_)
+        )
     }
 
     pub fn covers(&self, key: &Key) -> bool {

@@ -1,8 +1,10 @@
 //! Keeping a project a tree, in which no file has a folder's name (rules X8 and X9).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures_util::future::try_join_all;
+use keel_proof::limits::PATH_BYTES;
 use keel_proof::provided::{Names, folder_names};
 use keel_proof::{Key, KeyRange, Op, Outcome, ProjectId, Refusal, Request, Ruleset};
 
@@ -11,6 +13,19 @@ use crate::{Certified, Error, SignedUpdate};
 
 /// How often an update's names are cleared, if other clearings keep changing its ring's stamp.
 const CLEARINGS: usize = 8;
+
+/// See [`User::keeping_a_tree`].
+#[derive(Default)]
+pub(super) struct Tree {
+    /// See [`User::keeping_pairs`].
+    pairs: BTreeSet<String>,
+}
+
+impl Tree {
+    fn exempts(&self, path: &str) -> bool {
+        !self.pairs.is_empty() && folder_names(path).chain([path]).any(|name| self.pairs.contains(name))
+    }
+}
 
 impl Client {
     /// Whether this key's ring checks guards, as far as this client knows. Just after an upgrade it does not yet.
@@ -26,17 +41,39 @@ impl User {
     /// The same user, whose saves, moves and publications fail with [`Error::InTheWay`] where they would give a file and a
     /// folder one name. S3's calls still may.
     pub fn keeping_a_tree(self) -> Self {
-        Self { names: Names::Tree, ..self }
+        Self { tree: Some(Arc::default()), ..self }
     }
 
     /// Undoes [`Self::keeping_a_tree`].
     pub fn with_any_names(self) -> Self {
-        Self { names: Names::Any, ..self }
+        Self { tree: None, ..self }
+    }
+
+    /// The same user, who may give a file and a folder each name that both kinds have among these paths. So a copy keeps a
+    /// pair that S3 has made, and a file can arrive before the folder that it replaces is deleted.
+    pub fn keeping_pairs<Path: AsRef<str>>(mut self, paths: impl Iterator<Item = Path> + Clone) -> Self {
+        let mut folders = BTreeSet::<String>::new();
+        for path in paths.clone() {
+            let new = folder_names(path.as_ref()).take_while(|name| !folders.contains(*name));
+            let new = Vec::from_iter(new.map(String::from));
+            folders.extend(new);
+        }
+        let pairs = paths.filter_map(|path| folders.take(path.as_ref())).collect();
+        if let Some(tree) = &mut self.tree {
+            *tree = Arc::new(Tree { pairs });
+        }
+        self
     }
 
     pub(super) fn with_own_names(&self, key: &Key, op: Op) -> Op {
-        let is_checked = self.names != Names::Any && op.makes_paths() && key.project != ProjectId::CATALOG;
-        if is_checked && self.client.checks_guards(key) { op.with_names(self.names) } else { op }
+        let Some(tree) = self.tree.as_ref().filter(|_| op.makes_paths() && key.project != ProjectId::CATALOG)
+        else {
+            return op;
+        };
+        if op.made_paths(key).any(|path| tree.exempts(path)) || !self.client.checks_guards(key) {
+            return op;
+        }
+        op.with_names(Names::Tree)
     }
 
     /// Submits a signed update. It may be called again for the same request, which then gets its first outcome.
@@ -92,7 +129,7 @@ impl User {
             },
         };
         // No path is so long.
-        if rivals.start.path.len() > keel_proof::limits::PATH_BYTES {
+        if rivals.start.path.len() > PATH_BYTES {
             return Ok(());
         }
         let outcome = self.submit_across(&rivals, Op::ClearName(name.into())).await;

@@ -163,7 +163,10 @@ impl Moving {
     /// After a failure no request begins. The other files stay where they are, and the next plan moves them.
     pub async fn run(self: Box<Self>, count_one: &impl Fn()) -> Result<Report> {
         let Self { mut ends, requests, copies, markers } = *self;
-        ends.destination = ends.destination.in_the_clear();
+        let paths = requests.iter().flatten().chain(&copies).map(|item| &*item.to);
+        // A file may move into a new folder of its own name.
+        let moved = copies.iter().filter(|_| ends.is_one_project()).map(|item| &*item.file.path);
+        ends.destination = ends.destination.in_the_clear().keeping_pairs(paths.chain(moved));
         let ends = &ends;
         let mut report = ends.run_requests(requests, count_one).await;
         if report.has_failed() {

@@ -1,7 +1,7 @@
 //! Keel can hold a file and a folder of one name, as S3 can, but no disk can.
 //!
-//! This is the one check that keeps a change from making such a pair. It reads before the change, so two changes at once
-//! can still make one.
+//! The ring refuses an update that would make such a pair (rule X8). These reads are for a change of many files, which must
+//! know before it begins.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,16 +25,22 @@ impl Project {
         found.await.about(format!("not saved: cannot tell whether {} is a folder", self.address(path)))
     }
 
-    /// Those of these paths that would give a file and a folder one name, each with the error that says so. A folder's path
-    /// ends in a slash.
-    pub async fn clashes(&self, paths: &[&str]) -> crate::Result<BTreeMap<String, crate::Error>> {
-        let found = self.obstacles(paths).await?.into_iter();
-        Ok(found.map(|(path, obstacle)| (path.into(), self.in_the_way(path, obstacle))).collect())
+    /// As [`Self::is_only_a_folder`], but it takes the nearest server's word that there is none. If that is wrong, the ring
+    /// refuses the save, with the folder as its [obstacle](crate::Error::obstacle).
+    pub async fn seems_only_a_folder(&self, path: &str) -> crate::Result<bool> {
+        let folder = Key::new(self.id(), format!("{path}/"));
+        let user = &self.keel.user;
+        let guess = first_in(user, folder, Recency::NEVER_BACKWARD).await;
+        if matches!(guess, Ok(None)) && user.client().checks_guards(&Key::new(self.id(), path)) {
+            return Ok(false);
+        }
+        self.is_only_a_folder(path).await
     }
 
-    /// Fails if this path is among the [clashes](Self::clashes).
+    /// Fails if a save at this path would give a file and a folder one name. A folder's path ends in a slash.
     pub async fn require_room(&self, path: &str) -> crate::Result<()> {
-        self.clashes(&[path]).await?.into_values().next().map_or(Ok(()), Err)
+        let obstacle = self.obstacles(&[path]).await?.into_values().next();
+        obstacle.map_or(Ok(()), |obstacle| Err(self.in_the_way(path, obstacle)))
     }
 
     /// Each path that would make a new clash, with what is in its way: a file above it, or a folder of its name.

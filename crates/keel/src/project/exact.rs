@@ -8,10 +8,11 @@ use std::ops::Range;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 pub use keel_client::{Error as Cause, LEASE_SECONDS, LEASES, MOUNT_LABEL};
-use keel_client::{Feed, Kind, Lister, Pick, Recency, Staged, Survivors, origin_of};
+use keel_client::{Feed, Kind, Lister, Pick, Recency, Staged, Survivors, User, guards_fit, origin_of};
 pub use keel_proof::RequestKey;
 use keel_proof::content::CHUNK_BYTES;
 pub use keel_proof::content::{CONTENT_BYTES, Content};
+pub use keel_proof::provided::Guard;
 use keel_proof::{Condition, Hash, Key, Metadata, Move, Op, Refusal, Right, Version, VersionNumber};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
@@ -113,7 +114,9 @@ pub struct Renaming {
 
 impl Exact {
     /// These calls, for one project.
-    pub fn new(project: Project) -> Self {
+    pub fn new(mut project: Project) -> Self {
+        // A program has been told long ago that its file is written, so a refusal could only strand that.
+        project.keel.user = project.keel.user.with_any_names();
         Self { project, rings: Mutex::default(), feed: Mutex::default(), survivors: Survivors::default() }
     }
 
@@ -403,9 +406,11 @@ impl Exact {
         let (keel, as_move) = (&self.project.keel, |index: &usize| files[*index].to_move(VersionNumber(0)));
         let mut steps = keel.steps(self.project.record.id, 0..files.len(), as_move)?;
         steps.sort_by_key(|step| !step.contains(&0));
-        let mut requests =
-            Vec::from_iter(steps.iter().map(|step| keel.updating(self.rename_together(files, step))))
-                .into_iter();
+        let request = |step: &Vec<usize>| {
+            let files = step.iter().map(|index| &files[*index]).collect();
+            keel.updating(self.rename_together(&keel.user, files, Vec::new(), None))
+        };
+        let mut requests = Vec::from_iter(steps.iter().map(request)).into_iter();
         let Some(first) = requests.next() else { return Ok(Vec::new()) };
         let mut results = vec![Ok(first.await?)];
         results.extend(stream::iter(requests).buffered(AT_ONCE).collect::<Vec<_>>().await);
@@ -413,10 +418,35 @@ impl Exact {
         Ok(BTreeMap::from_iter(steps.concat().into_iter().zip(versions)).into_values().collect())
     }
 
-    async fn rename_together(&self, files: &[Renaming], step: &[usize]) -> Result<Vec<VersionNumber>> {
-        let moves = try_join_all(step.iter().map(|index| self.prepare_move(&files[*index]))).await?;
+    /// Whether an update of this path can have these guards, as far as is known here.
+    pub fn can_guard(&self, path: &str, guards: &[Guard]) -> bool {
+        guards_fit(guards)
+            && guards.iter().all(|guard| self.share_a_ring(path, guard.path()))
+            && self.project.keel.user.client().checks_guards(&Key::new(self.project.record.id, path))
+    }
+
+    /// Moves files that [fit in one request](Self::moved_together). It is a conflict unless the guards hold, and no file
+    /// gets a folder's name. `after` is as in a [`Turn`].
+    pub async fn rename_provided(
+        &self,
+        files: &[Renaming],
+        guards: Vec<Guard>,
+        after: Option<RequestKey>,
+    ) -> Result<Vec<VersionNumber>> {
+        let user = self.project.keel.user.clone().keeping_a_tree();
+        self.project.keel.updating(self.rename_together(&user, files.iter().collect(), guards, after)).await
+    }
+
+    async fn rename_together(
+        &self,
+        user: &User,
+        files: Vec<&Renaming>,
+        guards: Vec<Guard>,
+        after: Option<RequestKey>,
+    ) -> Result<Vec<VersionNumber>> {
+        let moves = try_join_all(files.into_iter().map(|file| self.prepare_move(file))).await?;
         let replaced = Vec::from_iter(moves.iter().map(|(next, _)| next.replaces));
-        let outcome = self.project.keel.user.move_files(self.project.record.id, moves).await?;
+        let outcome = user.move_provided(self.project.record.id, moves, guards, after).await?;
         outcome.saved()?;
         let era = outcome.certificate.header.era;
         Ok(Vec::from_iter(
@@ -433,6 +463,13 @@ impl Exact {
             },
         };
         Ok((file.to_move(replaces), file.kind))
+    }
+}
+
+impl Upload {
+    /// The content that its save will have.
+    pub fn content(&self) -> Content {
+        self.staged.content
     }
 }
 

@@ -116,7 +116,7 @@ impl Project {
     }
 
     pub(crate) async fn retention_as_of(&self, path: &str, recency: Recency) -> Result<Retention> {
-        Ok(Retention::of(&self.keel.user.ledger_at(&Key::new(self.id(), path), recency).await?.settings))
+        Ok(Retention::of(&self.keel.reader.ledger_at(&Key::new(self.id(), path), recency).await?.settings))
     }
 
     pub(crate) async fn live(&self, path: &str, number: Option<VersionNumber>) -> Result<Live> {

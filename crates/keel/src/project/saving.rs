@@ -8,7 +8,7 @@ use tokio::io::AsyncRead;
 use crate::entry::folder_prefix;
 use crate::live::Live;
 use crate::saving::{self, save_staged, send};
-use crate::{ErrorKind, Project, Result, Saved};
+use crate::{Project, Result, Saved};
 
 impl Project {
     /// Saves all of `source` as a file's next version, if the condition holds. If reading it fails, nothing is saved.
@@ -31,10 +31,9 @@ impl Project {
     /// Makes a folder, so that it exists while it is empty. One that has been made already stays as it is.
     pub async fn make_folder(&self, path: &str) -> Result<()> {
         let key = self.key_to_save(&folder_prefix(path))?;
-        self.require_room(&key.path).await?;
         let save = async { Saved::of(self.keel.user.save(&key, Bytes::new(), Condition::Absent).await?) };
         match self.keel.updating(save).await {
-            Err(error) if error.kind() != ErrorKind::Conflict => Err(error),
+            Err(error) if error.latest().is_none() => Err(error),
             _ => Ok(()),
         }
     }

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::journal::{Contents, Source, Token};
-use crate::remote::{Holder, Item, Label, Reader, Remote, Save, Stored, Turn, Uploaded};
+use crate::remote::{Guard, Holder, Item, Label, Reader, Remote, Request, Save, Stored, Turn, Uploaded};
 use crate::{Error, Result};
 
 #[derive(Default)]
@@ -48,10 +48,13 @@ pub struct Store {
     pub split_at: Option<&'static str>,
     /// Whether the rings are too old for an update to name another.
     pub keeps_no_order: bool,
+    /// Whether the leases are in no file's ring.
+    pub checks_no_guards: bool,
     /// The paths whose old versions are gone, with their labels and their bytes.
     pub collected: BTreeSet<String>,
     pub reads: usize,
     pub updates: usize,
+    pub moves_behind_a_save: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +87,8 @@ enum Next {
     Save(Content, Attributes, Option<Label>),
     CopyOf(String),
     Delete,
+    /// It makes no version, but has the update refused unless these hold, and this path's name is free.
+    Provided(Vec<Guard>),
 }
 
 impl Store {
@@ -140,7 +145,32 @@ impl Store {
         &all[..all.partition_point(|version| version.height <= height)]
     }
 
+    fn holds(&self, guard: &Guard) -> bool {
+        let mut leased = self.leases.iter().filter(|(_, lease)| lease.1.is_some()).map(|(name, _)| name);
+        match guard {
+            Guard::NoLease(name) => !leased.any(|it| it == name),
+            Guard::NoLeaseBelow(folder) => !leased.any(|it| it.starts_with(folder)),
+            Guard::NoSuchFolder(folder) => self.at(u64::MAX, folder).is_empty(),
+        }
+    }
+
+    fn would_clash(&self, path: &str) -> bool {
+        let is_live = |path: &str| stored(self.history(u64::MAX, path)).is_some();
+        let is_folder = |folder: &str| !self.at(u64::MAX, folder).is_empty();
+        let mut above = crate::tree::folders_of(path);
+        !is_live(path)
+            && (is_folder(&format!("{path}/"))
+                || above.any(|it| !is_folder(it) && is_live(&it[..it.len() - 1])))
+    }
+
     fn apply(&mut self, update: Update) -> Result<()> {
+        for (path, _, next) in &update {
+            if let Next::Provided(guards) = next
+                && (self.would_clash(path) || !guards.iter().all(|guard| self.holds(guard)))
+            {
+                return Err(Error::Conflict);
+            }
+        }
         if update.iter().any(|(path, latest, _)| self.history(u64::MAX, path).len() as u64 != latest.0) {
             return Err(Error::Conflict);
         }
@@ -150,6 +180,7 @@ impl Store {
                 Next::Save(content, attributes, label) => (Some((content, attributes)), label),
                 Next::CopyOf(from) => self.files[&from].last().map(|it| (it.saved, it.label)).unwrap(),
                 Next::Delete => (None, None),
+                Next::Provided(_) => continue,
             };
             self.files.entry(path).or_default().push(Version { height: self.height, saved, label });
         }
@@ -428,6 +459,24 @@ impl Remote for Fake {
     }
 
     async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
+        self.rename_provided(files, &[], None).await
+    }
+
+    fn content_to_move(&self, uploaded: &Uploaded) -> Option<Content> {
+        uploaded.downcast_ref::<Bytes>().map(|bytes| Content::of_chunk(bytes))
+    }
+
+    fn can_guard(&self, _: &str, _: &[Guard]) -> bool {
+        let store = self.store.lock();
+        !store.checks_no_guards && !store.keeps_no_order && store.split_at.is_none()
+    }
+
+    async fn rename_provided(
+        &self,
+        files: &[Renaming],
+        guards: &[Guard],
+        after: Option<Request>,
+    ) -> Result<Vec<VersionNumber>> {
         self.moved_together(files)?;
         let (mut update, mut numbers) = (Update::new(), Vec::new());
         for Renaming { from, version, to, replaces, .. } in files.iter().cloned() {
@@ -435,14 +484,21 @@ impl Remote for Fake {
                 (Some(version), _) | (None, (version, false)) => version,
                 _ => return Err(Error::Conflict),
             };
+            if !guards.is_empty() {
+                update.push((to.clone(), replaces, Next::Provided(guards.into())));
+            }
             update.extend([(to, replaces, Next::CopyOf(from.clone())), (from, version, Next::Delete)]);
             numbers.push(VersionNumber(replaces.0 + 1));
-            if numbers.len() < files.len() && update.len() == 2 * self.moved_together(files)? {
+            if guards.is_empty()
+                && numbers.len() < files.len()
+                && update.len() == 2 * self.moved_together(files)?
+            {
                 self.update(std::mem::take(&mut update), true).await?;
             }
         }
+        self.store.lock().moves_behind_a_save += usize::from(after.is_some());
         let may_be_lost = self.store.lock().most_moves.is_some();
-        self.update(update, may_be_lost).await.map(|()| numbers)
+        self.update_in_turn(update, may_be_lost, Turn { after, ..Turn::ANY }).await.map(|()| numbers)
     }
 }
 

@@ -47,6 +47,24 @@ fn anothers_link_does_not_lead_out_if_its_way_changes_while_it_is_followed() {
     });
 }
 
+#[test]
+fn anothers_link_does_not_lead_out_through_folders_whose_names_the_kernel_has_kept() {
+    with_seeds(1, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        there.mkdir("d").await.unwrap();
+        there.mkdir("d/e").await.unwrap();
+        there.make("theirs", New::Link { target: b"d/e/own" }).await.unwrap();
+        there.settle().await;
+        pass(2000).await;
+        let folder = here.find("d/e").await.unwrap();
+        let own = here.volume.make(folder, "later", New::Link { target: b"/home/me" }).await.unwrap().inode;
+        here.volume.read_link(1, here.find("theirs").await.unwrap()).await.unwrap();
+        here.volume.rename((folder, "later"), (folder, "own"), true).await.unwrap();
+        here.volume.note_lookup(1, folder, "own", Some(own));
+        assert_eq!(here.volume.read_link(1, own).await.map_err(|error| error.errno()), Err(Errno::ACCESS));
+    });
+}
+
 /// As `ls -l` reads them.
 #[test]
 fn ones_own_link_is_read_just_after_anothers_that_has_its_name_in_its_target() {

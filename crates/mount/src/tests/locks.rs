@@ -367,7 +367,7 @@ fn no_lock_drops_a_mode_that_was_set() {
 
 #[test]
 fn of_a_lock_and_another_sites_rename_of_its_folder_just_one_succeeds() {
-    with_seeds(100, async |store| {
+    with_and_without_guards(100, async |store| {
         let here = Site::new(&store).await;
         here.mkdir("d").await.unwrap();
         here.save("d/f", "0").await;
@@ -384,7 +384,7 @@ fn of_a_lock_and_another_sites_rename_of_its_folder_just_one_succeeds() {
 
 #[test]
 fn of_a_lock_and_another_sites_rename_of_its_file_just_one_succeeds() {
-    with_seeds(200, async |store| {
+    with_and_without_guards(200, async |store| {
         let [(here, mine), (there, _)] = two_sites(&store, "0").await;
         let lock = async {
             pass(fastrand::u64(..1000)).await;

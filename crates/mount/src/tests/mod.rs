@@ -52,6 +52,16 @@ fn with_seeds(count: u64, test: impl AsyncFn(Shared<Store>)) {
     }
 }
 
+/// As [`with_seeds`], once with renames by guards, and once with renames under leases.
+fn with_and_without_guards(count: u64, test: impl AsyncFn(Shared<Store>)) {
+    for checks_no_guards in [false, true] {
+        with_seeds(count, async |store| {
+            store.lock().checks_no_guards = checks_no_guards;
+            test(store).await
+        });
+    }
+}
+
 async fn pass(millis: u64) {
     tokio::time::sleep(Duration::from_millis(millis)).await;
 }

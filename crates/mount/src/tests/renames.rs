@@ -237,3 +237,36 @@ fn a_file_that_is_open_during_its_rename_needs_nothing_of_its_old_path() {
         site.volume.sync(file).await.unwrap();
     });
 }
+
+#[test]
+fn a_rename_that_meets_no_lock_is_one_update_and_takes_no_lease() {
+    with_seeds(20, async |store| {
+        let site = Site::new(&store).await;
+        site.mkdir("d").await.unwrap();
+        site.save("d/f", "0").await;
+        site.settle().await;
+        for (from, to) in [("d/f", "d/g"), ("d", "e")] {
+            let before = store.lock().updates;
+            site.rename(from, to, true).await.unwrap();
+            assert_eq!(store.lock().updates, before + 1);
+        }
+        assert!(store.lock().leases.is_empty() && store.lock().live().contains_key("e/g"));
+    });
+}
+
+#[test]
+fn a_files_move_leaves_before_its_save_is_answered_and_never_applies_first() {
+    with_seeds(200, async |store| {
+        let site = Site::new(&store).await;
+        site.save("f", "old").await;
+        site.settle().await;
+        store.lock().loses_answers = fastrand::bool();
+        site.append("draft", "new").await;
+        site.rename("draft", "f", true).await.unwrap();
+        site.settle().await;
+        let store = store.lock();
+        assert_eq!(store.live(), [("f".into(), b"new".to_vec())].into());
+        assert!(store.states().all(|state| state["f"] == b"old" || state["f"] == b"new"));
+        assert!(store.moves_behind_a_save == 1 && site.notices.lock().is_empty());
+    });
+}

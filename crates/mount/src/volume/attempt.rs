@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Volume;
 use crate::journal::{Attempt, Change, Contents, Token};
-use crate::order::Progress;
+use crate::order::{Coming, Progress};
 use crate::remote::{Label, Request, Save, Stored, Turn, Uploaded};
 use crate::{Error, Result};
 
@@ -137,6 +137,12 @@ impl Volume {
             Position::At(number) => (number, Some(number)),
             Position::Behind(number) => (number + 1, None),
         };
+        let content = uploaded.as_ref().and_then(|uploaded| self.remote.content_to_move(uploaded));
+        let coming = content.map(|content| Coming {
+            revision: stage.attempt.revision,
+            number: replaces.next(),
+            content,
+        });
         let mut refused = None;
         loop {
             let turn = self.turn(number, path, refused.as_ref());
@@ -148,7 +154,10 @@ impl Volume {
                 return Ok(Outcome::Cancelled);
             }
             let on_sent = |request: Request| {
-                self.note_progress(place, Progress::Sent { request, path: path.clone(), depth: lead.depth })
+                self.note_progress(
+                    place,
+                    Progress::Sent { request, path: path.clone(), depth: lead.depth, coming },
+                )
             };
             let turn = Turn { after: lead.request.clone(), on_sent: &on_sent };
             let is_first = std::ptr::eq(stage, &job.stages[0]);

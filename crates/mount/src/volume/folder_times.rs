@@ -9,8 +9,8 @@ use crate::remote::Stored;
 use crate::tree::{Inode, ROOT, is_a_name, name_of};
 
 impl Volume {
-    /// As [`Self::stat`], with a folder brought up to date. The kernel asks this of each folder on the way to a file, so in
-    /// an outage it gives what is known: pending files must stay within reach.
+    /// As [`Self::stat`], with a folder brought up to date. In an outage it gives what is known, since
+    /// pending files must stay within reach.
     pub async fn stat_anew(&self, inode: Inode) -> Result<Stat> {
         let is_shared = {
             let state = self.state.lock();

@@ -36,6 +36,12 @@ impl Volume {
         }))
     }
 
+    /// Freezes these files at once. An attempt that is under way goes on.
+    pub(super) fn freeze(&self, state: &mut State, paths: Vec<String>) -> Frozen<'_> {
+        state.frozen.extend(paths.clone());
+        Frozen { volume: self, paths }
+    }
+
     /// Saves all that is pending at or below these paths. Then it keeps lookups and later saves away from them, so that
     /// the caller can change them in Keel and in the tree as if in one step.
     pub(super) async fn flush_and_freeze(&self, paths: &[&str]) -> Result<Frozen<'_>> {
@@ -52,8 +58,7 @@ impl Volume {
             changes(&state)
         };
         self.flush(tokens).await?;
-        self.state.lock().frozen.extend(paths.clone());
-        let frozen = Frozen { volume: self, paths: paths.clone() };
+        let frozen = self.freeze(&mut self.state.lock(), paths.clone());
         // A program may have written again meanwhile, and that save may be under way.
         loop {
             {

@@ -426,6 +426,6 @@ fn share_of(file: &str, Holder(holder): Holder) -> String {
 }
 
 /// The file of a share. Any other name stays.
-fn file_of(name: &str) -> &str {
+pub fn file_of(name: &str) -> &str {
     name.split_once(SHARES).map_or(name, |(file, _)| file)
 }

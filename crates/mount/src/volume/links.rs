@@ -15,7 +15,7 @@ use rustix::io::Errno;
 
 use super::{State, Volume};
 use crate::process::{Process, has_ended};
-use crate::tree::{Inode, ROOT, is_a_name, name_of};
+use crate::tree::{Inode, ROOT, Tree, is_a_name, name_of};
 use crate::{Error, Result};
 
 /// The longest target of a link that Linux allows.
@@ -43,20 +43,39 @@ struct Walk {
     at: Inode,
 }
 
+impl Walk {
+    /// Goes on to this lookup, if it is on the way. ⚠ The kernel passes the folders whose names it has kept, even one that is
+    /// no longer a folder if `..` leads out of it again.
+    fn comes_to(&mut self, tree: &Tree, parent: Inode, name: &str) -> bool {
+        if self.last.as_ref().is_some_and(|last| last.0 == parent && last.1 == name) {
+            return true;
+        }
+        let mut unknown_depth = 0_usize;
+        while let Some(next) = self.rest.pop() {
+            match next.as_str() {
+                ".." if unknown_depth > 0 => unknown_depth -= 1,
+                ".." => self.at = tree.node(self.at).map_or(ROOT, |node| node.parent),
+                _ if !is_a_name(&next) => {}
+                _ if unknown_depth > 0 => unknown_depth += 1,
+                _ if self.at == parent && next == name => {
+                    self.last = Some((parent, next));
+                    return true;
+                }
+                _ => match tree.child(self.at, &next) {
+                    Ok(Some(child)) if tree.folder(child).is_ok() => self.at = child,
+                    _ => unknown_depth = 1,
+                },
+            }
+        }
+        false
+    }
+}
+
 impl Volume {
     pub fn note_lookup(&self, thread: u32, parent: Inode, name: &str, found: Option<Inode>) {
         let State { tree, walks, .. } = &mut *self.state.lock();
         let Some(mut walk) = walks.by_thread.remove(&thread) else { return };
-        let step = Some((parent, name.to_owned()));
-        if walk.last != step {
-            while let Some(dots) = walk.rest.pop_if(|next| !is_a_name(next)) {
-                if dots == ".." {
-                    walk.at = tree.node(walk.at).map_or(ROOT, |node| node.parent);
-                }
-            }
-            walk.last = walk.rest.pop().map(|next| (walk.at, next));
-        }
-        if walk.last == step {
+        if walk.comes_to(tree, parent, name) {
             walks.by_thread.insert(thread, Walk { at: found.unwrap_or(NOWHERE), ..walk });
         }
     }

@@ -51,11 +51,15 @@ impl Reading {
 }
 
 impl Volume {
-    /// What has this name. ⚠ The caller must not cache that: the user may see a newer state through any other program.
+    /// What has this name. ⚠ The user may see a newer state through any other program, so see [`super::kept_names`].
     pub async fn lookup(&self, parent: Inode, name: &str) -> Result<Option<Stat>> {
+        self.lookup_for(parent, name, self.need_to_show()?).await
+    }
+
+    pub(super) async fn lookup_for(&self, parent: Inode, name: &str, need: Need) -> Result<Option<Stat>> {
         let hand_out =
             |state: &mut State| state.tree.child(parent, name)?.map(|it| state.hand_out(it)).transpose();
-        self.when_known(parent, name, self.need_to_show()?, hand_out).await
+        self.when_known(parent, name, need, hand_out).await
     }
 
     /// What is in a folder, with `.` and `..`.
@@ -282,7 +286,7 @@ impl State {
     }
 
     /// Whether what the tree has of this name meets a need. A pending change counts as later than every save.
-    fn is_known(&self, parent: Inode, name: &str, need: Need, proved: Stamp) -> Result<bool> {
+    pub(super) fn is_known(&self, parent: Inode, name: &str, need: Need, proved: Stamp) -> Result<bool> {
         let stamp = self.tree.folder(parent)?.1.slot(name).stamp;
         Ok(stamp.is_some_and(|stamp| stamp.meets(need, proved)) || self.is_decided_here(parent, name)?)
     }

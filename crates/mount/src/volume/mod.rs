@@ -9,6 +9,7 @@ mod early;
 mod files;
 mod folder_times;
 mod freeze;
+mod kept_names;
 mod leases;
 mod links;
 mod locks;

@@ -14,7 +14,7 @@ use super::Volume;
 use super::locks::ASK_EVERY;
 use super::names::RACES;
 use crate::journal::{Attempt, Contents, Event, Move, MovingFile, Notice, Source, Token};
-use crate::remote::{Holder, Label, Save, Stored, Turn};
+use crate::remote::{Guard, Holder, Label, Save, Stored, Turn};
 use crate::tree::is_within;
 use crate::{Error, Result};
 
@@ -28,18 +28,29 @@ pub type Moved = BTreeMap<String, (VersionNumber, VersionNumber)>;
 
 impl Volume {
     pub(super) async fn move_all(&self, files: Vec<Renaming>) -> Result<Moved> {
-        let numbers = if files.is_empty() { Vec::new() } else { self.remote.rename(&files).await? };
+        self.move_provided(files, &[]).await
+    }
+
+    pub(super) async fn move_provided(&self, files: Vec<Renaming>, guards: &[Guard]) -> Result<Moved> {
+        let numbers = match (&files[..], guards) {
+            ([], _) => Vec::new(),
+            (files, []) => self.remote.rename(files).await?,
+            (files, guards) => self.remote.rename_provided(files, guards, None).await?,
+        };
         Ok(Moved::from_iter(
             files.into_iter().zip(numbers).map(|(file, new)| (file.from, (file.version, new))),
         ))
     }
 
-    /// If this fails with a conflict, nothing has moved.
-    pub(super) async fn move_in_parts(&self, plan: Move) -> Result<Moved> {
+    /// If this fails with a conflict, nothing has moved. With guards, it must all fit in one request.
+    pub(super) async fn move_in_parts(&self, plan: Move, guards: &[Guard]) -> Result<Moved> {
         let plan = Arc::new(plan);
         let mut first = Vec::from_iter(plan.files.iter().map(|file| renaming(&plan, file)));
         first[0].replaces = Some(plan.replaces);
         let rest = first.split_off(self.remote.moved_together(&first)?);
+        if !rest.is_empty() && !guards.is_empty() {
+            return Err(Error::Conflict);
+        }
         // Keel would refuse a later request only after the first had applied.
         if !rest.is_empty() {
             let usage = self.usage();
@@ -51,7 +62,7 @@ impl Volume {
         }
         let (recorded, journal) = (plan.clone(), self.journal.clone());
         super::sync::blocking(move || recorded.record(&journal)).await?;
-        let all = match self.move_all(first).await {
+        let all = match self.move_provided(first, guards).await {
             Ok(first) => match self.move_all(rest).await {
                 Ok(rest) => Ok(Moved::from_iter(first.into_iter().chain(rest))),
                 Err(Error::Conflict | Error::Posix(Errno::XDEV)) => self.move_the_rest(&plan, true).await,

@@ -1,4 +1,9 @@
 //! Renaming. Keel decides, unless no other site can know of either name.
+//!
+//! A rename is first tried as [one request](guarded), whose guards show that no lock is in its way. If that cannot be done, or
+//! is refused, it takes [leases](super::leases) and looks.
+
+mod guarded;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,7 +18,7 @@ use super::moves::{Moved, moving, require_room};
 use super::names::{PATH_BYTES, RACES};
 use super::outcome::copy_of;
 use super::{Recency, State, Volume};
-use crate::freshness::Need;
+use crate::freshness::{Need, Stamp};
 use crate::journal::{Contents, Event, Move, Notice, Source};
 use crate::remote::{Save, Stored, Turn};
 use crate::tree::{Inode, Node, Standing, is_within, name_of, wall_time};
@@ -66,7 +71,11 @@ impl Volume {
             if is_folder { self.freeze_if_held(&rename.old_path, &rename.new_path).await? } else { None };
         match unsent {
             Some((_, last)) => self.flush_closes(last).await?,
-            None => self.save_closed_files(&rename).await?,
+            None => {
+                if let Some(result) = self.save_and_rename_at_once(&rename).await? {
+                    return result;
+                }
+            }
         }
         let leases = self.lease_new_names(&rename).await?;
         let paths = [rename.new_path.as_str(), &rename.old_path];
@@ -74,6 +83,11 @@ impl Volume {
             .flush_and_freeze(if unsent.is_some() { &paths[..1] } else { &paths })
             .await
             .map_err(as_busy)?;
+        if unsent.is_none()
+            && let Some(result) = self.rename_by_guards(&rename, is_folder).await
+        {
+            return result;
+        }
         if !is_folder {
             let work = async {
                 let _until_it_is_done = frozen;
@@ -153,6 +167,16 @@ impl Volume {
     async fn rename_in_keel(&self, rename: &Rename<'_>, is_folder: bool) -> Result<()> {
         let stamp = self.freshness.for_update();
         let moved = if is_folder { self.move_folder(rename).await } else { self.move_file(rename).await };
+        self.conclude_rename(rename, is_folder, stamp, moved)
+    }
+
+    fn conclude_rename(
+        &self,
+        rename: &Rename<'_>,
+        is_folder: bool,
+        stamp: Stamp,
+        moved: Result<Moved>,
+    ) -> Result<()> {
         let mut state = self.state.lock();
         if moved == Err(Errno::XDEV.into()) {
             state.crossings.insert(rename.old_path.clone(), rename.new_path.clone());
@@ -289,23 +313,27 @@ impl Volume {
         }
     }
 
+    fn version_to_move(&self, rename: &Rename<'_>) -> Result<Stored> {
+        let state = self.state.lock();
+        let node = state.tree.node(rename.inode)?;
+        Ok(node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?)
+    }
+
+    /// The version that a file may replace with no copy, and whether the mount has shown no file there.
+    fn shown_target(&self, rename: &Rename<'_>) -> (Option<VersionNumber>, bool) {
+        let mut state = self.state.lock();
+        let target = state.child_of_kind(rename.to.0, rename.to.1, false).ok();
+        let is_behind = target.is_some_and(|target| state.is_behind(target));
+        let target = target.filter(|_| !is_behind);
+        let is_shown =
+            |target: &&Node| self.settings.recency == Recency::Fresh || rename.began >= target.is_news_until;
+        let shown = target.and_then(|it| Some(state.tree.node(it).ok().filter(is_shown)?.stored?.number));
+        (shown, shown.is_none() && !is_behind)
+    }
+
     async fn move_file(&self, rename: &Rename<'_>) -> Result<Moved> {
-        let (stored, mut may_go, is_new_name) = {
-            let mut state = self.state.lock();
-            let target = state.child_of_kind(rename.to.0, rename.to.1, false).ok();
-            let is_behind = target.is_some_and(|target| state.is_behind(target));
-            let target = target.filter(|_| !is_behind);
-            let node = state.tree.node(rename.inode)?;
-            let is_shown = |target: &&Node| {
-                self.settings.recency == Recency::Fresh || rename.began >= target.is_news_until
-            };
-            let shown = target.and_then(|it| Some(state.tree.node(it).ok().filter(is_shown)?.stored?.number));
-            (
-                node.stored.filter(|_| node.is_named()).ok_or(Errno::STALE)?,
-                shown,
-                shown.is_none() && !is_behind,
-            )
-        };
+        let stored = self.version_to_move(rename)?;
+        let (mut may_go, is_new_name) = self.shown_target(rename);
         let need = Need { as_of: rename.began, ..self.usual_need()? };
         self.outwait_locks(&rename.old_path, need).await?;
         // Keel itself lets a file have a folder's name.
@@ -369,18 +397,7 @@ impl Volume {
         self.freshness.reach(self.fresh_need()?).await?;
         let (marker, _) = self.room_for_folder(rename).await?;
         self.outwait_locks(&rename.old_path, self.usual_need()?).await?;
-        let files = self.remote.walk(&rename.old_path).await?;
-        let files = Vec::from_iter(files.into_iter().map(|(path, it)| moving(path, it)));
-        files.iter().try_for_each(|file| rename.path_for(&file.path).map(drop))?;
-        let first = rename.path_for(&files.first().ok_or(Errno::NOENT)?.path)?;
-        let replaces = match self.remote.latest(&first).await? {
-            _ if first == rename.new_path => marker,
-            (latest, false) => latest,
-            _ => return Err(Errno::NOTEMPTY.into()),
-        };
-        let (from, to) = (rename.old_path.clone(), rename.new_path.clone());
-        let holder = self.settings.holder.map(|holder| holder.0);
-        let moved = self.move_in_parts(Move { from, to, files, replaces, holder }).await;
+        let moved = self.move_in_parts(self.plan_move(rename, marker).await?, &[]).await;
         if moved == Err(Error::Conflict) && self.remote.latest(&rename.old_path).await?.1 {
             self.room_for_folder(rename).await?;
         } else if moved.is_ok() {
@@ -393,6 +410,22 @@ impl Volume {
             ),
             error => error,
         })
+    }
+
+    /// `marker` is the latest version at the new name itself.
+    async fn plan_move(&self, rename: &Rename<'_>, marker: VersionNumber) -> Result<Move> {
+        let files = self.remote.walk(&rename.old_path).await?;
+        let files = Vec::from_iter(files.into_iter().map(|(path, it)| moving(path, it)));
+        files.iter().try_for_each(|file| rename.path_for(&file.path).map(drop))?;
+        let first = rename.path_for(&files.first().ok_or(Errno::NOENT)?.path)?;
+        let replaces = match self.remote.latest(&first).await? {
+            _ if first == rename.new_path => marker,
+            (latest, false) => latest,
+            _ => return Err(Errno::NOTEMPTY.into()),
+        };
+        let (from, to) = (rename.old_path.clone(), rename.new_path.clone());
+        let holder = self.settings.holder.map(|holder| holder.0);
+        Ok(Move { from, to, files, replaces, holder })
     }
 
     /// Fails unless Keel has room for a folder at the new name. Returns the latest version of the marker there, and

@@ -33,7 +33,7 @@ impl Volume {
                 let Some(place) = order.before(number) else { return Lead::default() };
                 match &*place.progress.borrow() {
                     Progress::Applied => return Lead::default(),
-                    Progress::Sent { request, path: earlier, depth }
+                    Progress::Sent { request, path: earlier, depth, .. }
                         if !refused.is_some_and(|refused| Arc::ptr_eq(refused, request))
                             && *depth < order.most_depth()
                             && self.remote.can_follow(earlier, path) =>

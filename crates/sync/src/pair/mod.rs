@@ -150,6 +150,7 @@ impl<'a> Pair<'a> {
         let links = LinkRule::new(self.options.trust_links);
         let applier = Applier {
             pair: self,
+            user: self.user_for(&plan),
             on_job,
             links,
             line: RefCell::default(),

@@ -68,6 +68,10 @@ impl<'a> Batch<'a> {
         self.errors.push(error);
     }
 
+    pub fn errors(&self) -> impl Iterator<Item = &anyhow::Error> {
+        self.errors.iter()
+    }
+
     pub fn has_errors(&self) -> bool {
         !self.errors.is_empty()
     }

@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use keel_client::{Class, Error, Publication, User};
+use keel_client::{Class, Error, Publication, Recency, User};
 use keel_proof::limits::PUBLISHED_CHANGES;
 use keel_proof::{Condition, Metadata, Refusal};
-use keel_sync::{Entry, Listing, LocalPath, Remote, Source, upload};
+use keel_sync::{Entry, Listing, LocalPath, Remote, Session, Source, upload};
 use serde_json::json;
 
 use super::address::Address;
@@ -46,7 +46,6 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     args.consent.to_save(user_ctx, [], &args.destination).await?;
     let (to, excludes) =
         (user_ctx.remote_to_save(&args.destination).await?.join(""), args.picking.excludes()?);
-    user_ctx.require_room_for(&to.address).await.context("nothing was published")?;
     let top = LocalPath::anchored(&args.folder)?;
     let mut local = Listing::of_local(&top, &to.address, &excludes, args.picking.follow_links)?;
     if let Some(unstorable) = local.unstorable.pop() {
@@ -71,7 +70,9 @@ async fn publish(
     to: &Remote,
 ) -> Result<()> {
     let excludes = args.picking.excludes()?;
-    let mut old = match Listing::of_keel(user_ctx.session(), to, &excludes).await {
+    // The publication's certificate has raised the floor, and any later change in the folder ends it.
+    let session = Session { recency: Recency::NEVER_BACKWARD, ..user_ctx.session() };
+    let mut old = match Listing::of_keel(session, to, &excludes).await {
         Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => Listing::default(),
         old => old?,
     };
@@ -229,6 +230,7 @@ fn explain(error: anyhow::Error, Args { folder, destination, .. }: &Args) -> any
             ),
             Class::Conflict,
         ),
+        Some(clash @ Error::InTheWay { .. }) => (clash.to_string(), Class::Conflict),
         _ => return error,
     };
     Reworded { why: format!("nothing was published: {why}"), class }.into()

@@ -125,9 +125,12 @@ fn a_file_goes_into_a_folder_that_is_named_without_its_slash() {
     let shell = Shell::new(&cluster);
     shell.script(
         "echo 1 | tee a > b; keel cp a keel://demo/sub/first; keel cp a keel://demo/sub; keel cp a b keel://demo/sub
-         keel cp a keel://demo/su; keel cp a keel://demo/both; keel cp a keel://demo/both/a; keel cp b keel://demo/both
+         keel cp a keel://demo/su; keel cp a keel://demo/both
          keel cp a keel://demo/gone/a; keel rm keel://demo/gone/a; keel cp a keel://demo/gone",
     );
+    shell.fails("cp a keel://demo/both/a", 4, "the file keel://demo/both is in the way");
+    shell.save_by_any_name("both/a", "1");
+    shell.run("cp b keel://demo/both");
     shell.fails("cp - keel://demo/sub", 2, "the destination is a folder");
     assert_eq!(
         shell.run("ls -r keel://demo"),

@@ -13,14 +13,15 @@ fn end_the_quorum(cluster: &Cluster, project: &str) {
     cluster.kill(&RING[1..]);
 }
 
+/// The ring checks a copy of one file. See `clashes.rs`.
 #[test]
 fn a_copy_takes_no_lagging_servers_word_that_its_destination_is_no_folder() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    shell.script("echo a > a; keel cat keel://demo/hello.txt");
+    shell.script("echo a > a; keel cat keel://demo/hello.txt > hello");
     end_the_quorum(&cluster, "demo");
     shell.run("ls --max-stale 1h --timeout 2min keel://demo");
-    shell.fails("cp a keel://demo/sub --timeout 5s", 5, "not saved: cannot tell whether");
+    shell.fails("cp a hello keel://demo/sub --timeout 5s", 5, "not saved: cannot tell whether");
 }
 
 #[test]

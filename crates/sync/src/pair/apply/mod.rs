@@ -32,6 +32,7 @@ use crate::{UntrustedLink, on_disk, run_jobs};
 
 pub struct Applier<'a> {
     pub pair: &'a Pair<'a>,
+    pub user: User,
     pub on_job: &'a dyn Fn(),
     pub links: LinkRule,
     pub line: RefCell<Line>,
@@ -39,6 +40,16 @@ pub struct Applier<'a> {
     pub syncing: tokio::sync::Mutex<()>,
     /// See [`Plan::is_unconditional`].
     pub is_unconditional: bool,
+}
+
+impl Pair<'_> {
+    /// The ring refuses a clash with what the plan has not seen. What it has seen in the way is deleted last.
+    pub(super) fn user_for(&self, plan: &Plan) -> User {
+        let user = self.session.user.clone();
+        let Some(top) = self.destination.remote() else { return user };
+        let names = plan.updates.iter().map(|it| &it.name).chain(plan.obstacles.iter().map(|it| &it.name));
+        user.keeping_pairs(names.map(|name| top.join(name).address.path))
+    }
 }
 
 impl Applier<'_> {
@@ -435,7 +446,7 @@ impl Applier<'_> {
     }
 
     fn user(&self) -> &User {
-        self.pair.session.user
+        &self.user
     }
 }
 

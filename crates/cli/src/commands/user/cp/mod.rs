@@ -8,9 +8,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use keel::Kind;
+use keel::exact::Cause as Error;
 use keel::plan::Intent;
 use keel_proof::{Condition, VersionNumber};
-use keel_sync::{Copier, Done, Entry, LinkRule, LocalChange, Source, Stored, Transfer};
+use keel_sync::{Copier, Done, Entry, LinkRule, LocalChange, Source, Stored, Transfer, keel_cause};
 
 use super::address::{Address, Place, When};
 use super::batch::Batch;
@@ -73,18 +74,46 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     args.check()?;
     let mut args = args.clone();
     args.when.put_into(args.sources.iter_mut().filter_map(Place::in_keel))?;
-    let args = &args;
     if args.writes_out() {
         return write_out(user_ctx, args.sources_in_keel(), args.version, Bytes::ALL).await;
     }
+    let mut look = if args.can_start_again() { Look::Nearby } else { Look::Fresh };
+    while copy(user_ctx, &args, look).await? == Ended::ByAWrongGuess {
+        look = Look::Fresh;
+    }
+    Ok(())
+}
+
+/// How a copy finds out what is at its destination.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Look {
+    /// It takes the nearest server's word that there is no such folder. If there is one, the ring refuses.
+    Nearby,
+    Fresh,
+}
+
+#[derive(PartialEq, Eq)]
+enum Ended {
+    Well,
+    ByAWrongGuess,
+}
+
+async fn copy(user_ctx: &UserCtx, args: &Args, look: Look) -> Result<Ended> {
     let (labels, links) = (args.labels.to_metadata()?, LinkRule::new(args.trust_links));
-    let Plan { copies, mut local_folders, failures, excluded, outward_links } =
-        Plan::make(user_ctx, args).await?;
+    let Plan { mut copies, mut local_folders, failures, excluded, outward_links } =
+        Plan::make(user_ctx, args, look).await?;
+    let mut is_taken_for_new = false;
     if let (Place::Keel(to), true, Condition::Always) =
         (&args.destination, args.recursive && !args.consent.yes, args.condition())
     {
-        ask_before_replacing(user_ctx, args.consent, to, &copies).await?;
+        is_taken_for_new = look == Look::Nearby && seems_new(user_ctx, to).await?;
+        if is_taken_for_new {
+            copies.iter_mut().for_each(Copy::replace_nothing);
+        } else {
+            ask_before_replacing(user_ctx, args.consent, to, &copies).await?;
+        }
     }
+    let user = &user_ctx.user.clone().keeping_pairs(Plan::paths_of(&copies));
     tell_findings(user_ctx, &args.picking.excludes()?, &excluded, &outward_links, true);
     let mut batch = Batch::new(user_ctx);
     failures.into_iter().for_each(|error| batch.add(Err(error)));
@@ -107,7 +136,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         }
     }
     let progress = Progress::of(transfers.iter().map(Transfer::size));
-    let copier = Copier { user: &user_ctx.user, labels: &labels, links: &links };
+    let copier = Copier { user, labels: &labels, links: &links };
     let take = |done: Result<Done>| {
         progress.count_one();
         batch.add(done.map(|done| line(user_ctx, done)));
@@ -129,8 +158,24 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
             keel_sync::sync_folder(&folder).with_context(|| format!("cannot write {}", folder.display()));
         synced.unwrap_or_else(|error| batch.add_error(error));
     }
+    let shows_a_folder = |error: &anyhow::Error| match (keel_cause(error), &args.destination) {
+        (Some(Error::Conflict { .. }), _) => is_taken_for_new,
+        (Some(Error::InTheWay { obstacle, .. }), Place::Keel(to)) => {
+            !args.recursive && !to.is_folder() && args.if_version.is_none() && *obstacle == to.join("").path
+        }
+        _ => false,
+    };
+    if look == Look::Nearby && batch.errors().any(shows_a_folder) {
+        return Ok(Ended::ByAWrongGuess);
+    }
     batch.summarize("copied");
-    batch.finish()
+    batch.finish().map(|()| Ended::Well)
+}
+
+/// Whether the nearest server has no such folder. There is then nothing to ask about, as long as nothing is replaced.
+async fn seems_new(user_ctx: &UserCtx, folder: &Address) -> Result<bool> {
+    let found = user_ctx.project_to_save(folder).await?.nearby().stat(&folder.join("").path).await;
+    Ok(found.is_err_and(|error| error.kind() == keel::ErrorKind::NotFound))
 }
 
 /// A file that has its new bytes already does not count, so a copy that was cut short can be run again.
@@ -191,6 +236,14 @@ impl Args {
         } else {
             self.picking.check(self.recursive, !from_keel)
         }
+    }
+
+    /// A pipe cannot be read twice. Standard input never is, since it cannot be copied into a folder.
+    fn can_start_again(&self) -> bool {
+        self.sources.iter().all(|source| match source {
+            Place::Local(path) => path.is_file() || path.is_dir(),
+            Place::Keel(_) | Place::Standard => true,
+        })
     }
 
     /// Whether the bytes go to standard output, where any message of ours would corrupt them.

@@ -11,7 +11,7 @@ use keel::{Attributes, Kind, printable};
 use keel_proof::Condition;
 use keel_sync::{Entry, Excludes, Exclusions, Listing, LocalPath, OutwardLink, Remote, Source, Stored};
 
-use super::Args;
+use super::{Args, Look};
 use crate::commands::user::address::{Address, Place};
 use crate::commands::user::exit::{absent, usage};
 use crate::commands::user::folder::require_slash_on_link;
@@ -64,6 +64,12 @@ impl Copy {
         Self::Upload(source, to, condition)
     }
 
+    pub fn replace_nothing(&mut self) {
+        if let Self::Upload(_, _, condition @ Condition::Always) = self {
+            *condition = Condition::Absent;
+        }
+    }
+
     fn in_keel(&self) -> Option<&Address> {
         if let Self::Upload(_, to, _) = self { Some(&to.address) } else { None }
     }
@@ -86,7 +92,7 @@ impl Copy {
 }
 
 impl Plan {
-    pub async fn make(user_ctx: &UserCtx, args: &Args) -> Result<Self> {
+    pub async fn make(user_ctx: &UserCtx, args: &Args, look: Look) -> Result<Self> {
         let (mut sources, excludes) = (Sources::default(), args.picking.excludes()?);
         let named = args.sources_in_keel().filter(|address| !args.recursive && !address.is_folder());
         let mut named =
@@ -104,7 +110,12 @@ impl Plan {
             args.consent.to_save(user_ctx, args.sources_in_keel(), to).await?;
             // A condition on a version is about a file.
             if !to_folder && args.if_version.is_none() {
-                to_folder = user_ctx.project_to_save(to).await?.is_only_a_folder(&to.path).await?;
+                let project = user_ctx.project_to_save(to).await?;
+                to_folder = if look == Look::Nearby && args.sources.len() == 1 {
+                    project.seems_only_a_folder(&to.path).await?
+                } else {
+                    project.is_only_a_folder(&to.path).await?
+                };
             }
         }
         if args.sources.len() > 1 && !to_folder {
@@ -137,9 +148,6 @@ impl Plan {
                     let to = if to_folder { to.join(&name) } else { to.clone() };
                     plan.copies.push(Copy::upload(source, to, args.condition(), args));
                 }
-                if args.recursive {
-                    plan.refuse_clashes(user_ctx, &to.address).await?;
-                }
             }
             Place::Local(top) if to_folder => plan.add_downloads(sources, &LocalPath::anchored(top)?),
             Place::Local(path) => {
@@ -162,12 +170,9 @@ impl Plan {
         Ok(plan)
     }
 
-    async fn refuse_clashes(&mut self, user_ctx: &UserCtx, top: &Address) -> Result<()> {
-        let paths = Vec::from_iter(self.copies.iter().filter_map(Copy::in_keel).map(|to| &*to.path));
-        let clashes = user_ctx.project_to_save(top).await?.clashes(&paths).await?;
-        self.copies.retain(|copy| copy.in_keel().is_none_or(|to| !clashes.contains_key(&to.path)));
-        self.failures.extend(clashes.into_values().map(anyhow::Error::new));
-        Ok(())
+    /// The paths that it saves in Keel.
+    pub fn paths_of(copies: &[Copy]) -> impl Iterator<Item = &str> + Clone {
+        copies.iter().filter_map(Copy::in_keel).map(|to| &*to.path)
     }
 
     /// Adds the saves of the folders' markers. If the top folder already exists, it keeps its attributes.
