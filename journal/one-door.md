@@ -51,8 +51,7 @@ Most rules had one full copy and not three, and a public call needs its types, i
 
 ## What is left
 
-**Guards fit in two places.** `project/clashes.rs` is the library's one check of a clash, and `saving.rs` has the save that the site, `Writer` and `sync` share. A watch signs its own requests, in `sync/src/turns.rs`, and so does `Exact`. A guard goes into those requests, and the check before it goes.
-The ring's refusal becomes the error that has `Error::obstacle`, on which `cp` can try again inside the folder. A move's guards go into `Item::as_move`. A lease would be a call of `Project`, and nothing in a plan needs to know of it.
+[Guards](guards.md) have since ended the read before a save. A lease would be a call of `Project`, and nothing in a plan needs to know of it.
 
 | still names the client | why, and what would end it |
 |---|---|
@@ -61,4 +60,4 @@ The ring's refusal becomes the error that has `Error::obstacle`, on which `cp` c
 | `accept-loss`, and the administrators' commands | Their rules were being rewritten. |
 
 So `raw::Handle` still has a public `user`. Two of the three folder moves remain, in the mount and in Python, and so does Python's recursive delete. Python's take patterns and depths, which a plan does not.
-The mount finds a clash after its save, and `sync` and `publish` find one by comparing two listings. Guards would end those too.
+The mount finds a clash after its save, and `sync` and `publish` find one by comparing two listings, before the ring checks it.

@@ -1,7 +1,7 @@
 # The mount
 
 **Decided:** `keel mount` writes each change to a local journal that is only appended to, and sends it later on the condition of an exact version. Another's save makes a new inode.
-Freshness is proved by a round every 250 ms, and the change feed says which names to read again. This holds, but the kernel now caches no names ([MT3](bugs/MT3.md)), and `fsync` syncs the log ([MT15](bugs/MT15.md)). The code is in `mount/`, and `keel/src/project/exact.rs`.
+Freshness is proved by a round every 250 ms, and the change feed says which names to read again. This holds, but the kernel now caches only folders' names, [for a moment](guards.md), and `fsync` syncs the log ([MT15](bugs/MT15.md)). The code is in `mount/`, and `keel/src/project/exact.rs`.
 
 ## The problem
 

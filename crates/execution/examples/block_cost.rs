@@ -3,7 +3,7 @@
 //!     cargo run --release -p keel-execution --example block_cost
 //!
 //! Each save replaces one of 16,000 files in 8 projects, at random. No signature is checked. As on a busy member, the states
-//! of the last 3,000 saves stay in memory, and freeing them is timed apart.
+//! of the last 3,000 saves stay in memory, and freeing them is timed apart. With `--any-names`, saves skip rule X8, as S3's do.
 
 mod common;
 
@@ -15,6 +15,7 @@ use common::{key, rules};
 use keel_execution::Error;
 use keel_proof::content::Content;
 use keel_proof::map::MemoryNodes;
+use keel_proof::provided::Names;
 use keel_proof::*;
 
 #[global_allocator]
@@ -33,6 +34,7 @@ fn save(author: &SecretKey, header: &Header, nonce: u64) -> Entry {
     let key = Key::new(project(file), format!("survey/run-{:03}/sample-{file:05}.nc", file % 97));
     let metadata = Metadata::from([("etag".into(), vec![0; 8].into())]);
     let op = Op::Save { condition: Condition::Always, content, metadata };
+    let op = if std::env::args().any(|it| it == "--any-names") { op } else { op.with_names(Names::Tree) };
     let request =
         Request { cluster: header.cluster, author: author.public(), expires: header.time, nonce, key, op };
     Entry {

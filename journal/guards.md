@@ -1,0 +1,72 @@
+# Guards
+
+**Decided:** the ring checks what an update used to read first. An update may have guards on other paths (rule X7), and the library's saves, moves and publications refuse to give a file and a folder one name (X8), even between rings (X9). A call makes one fresh round. The kernel keeps a folder's name for 0.1 s.
+**Status:** holds. A mount's saves are exempt from X8, and its locks are still files: see [Next](#next).
+**Code:** `proof/src/files/provided.rs`, `execution/src/provided.rs`, `client/src/handle/tree.rs`, `mount/src/volume/{rename/guarded,kept_names}.rs`.
+
+## The problem
+
+The last round's fixes each added a fresh read before an update. `keel cp FILE` went from 1.7 round trips to 2.6, and a mount's rename from 1.5 to 5.8. A read cannot close a race, either: two sites made a file and a folder of one name 8 times of 8 ([RT2](bugs/RT2.md)).
+
+## Options
+
+These were weighed by reading, and only the chosen ones were built.
+
+| question | options | chosen |
+|---|---|---|
+| How a save says "no clash" | A guard for each folder above; a rule for every `Op::Save`; a flag that the ring expands | The flag. Guards would double a move's bytes, and cost a lookup each. A rule for every save leaves no way to replace a folder by a file before deleting it, which `sync` and `restore` do so that a failed copy loses nothing. |
+| Who sets it | Each caller; `User::sign` | `sign`, for every user that the library makes. So no interface can forget it. S3's calls are other operations, and never get it. |
+| A guard on another ring's path | Ask that ring first; refuse | Refuse. An answer from another ring is old when it arrives, so the guard would only seem to hold. |
+| A name that a boundary cuts | Read the other ring; give the name to the folder for good; reserve it for a minute; stamps | Stamps. The read keeps the race. The second refuses the file `a` for ever because a ring begins at `a.txt`. The third makes an honest save wait for a minute. |
+| What a stamp covers | One name; the project's part of the ring | The part. It is one entry, which never grows. Clearings are rare, so a needless retry is too. |
+| A pair that S3 has made | Refuse its copy; keep it | Keep it, or a bucket's backup would lack a file. `User::keeping_pairs` exempts just the names that both kinds have in the change itself. |
+
+**Cheap to execute.** The ring seeks the last path before `PATH0`, which is in the leaf that the save changes. If that is below `PATH/`, there is a clash. If it is in the same folder, every folder above exists, and nothing more is read. Only the first file of a folder looks for files above it.
+
+**Stamps cost** two more updates, so 4.5 round trips in all. Only two saves pay that: a new file whose own name a boundary cuts, and a ring's first file in a folder that begins in another ring.
+
+## What each interface does now
+
+- **`cp`** asks its nearest server whether the destination is a folder. It confirms a yes by a fresh read, and lets the ring check a no. `cp -r` into what seems a new folder saves each file on condition that it is absent, and so need not read what the project keeps. After a wrong guess the command starts again, with fresh reads. A named pipe cannot be read twice, so it never guesses.
+- **The site** takes the nearest server's word that a path has never had a file. The save is on condition of that.
+- **`publish`** lists at its own site, since the certificate that began the publication has raised the floor.
+- **Plans** still read, since they must refuse before the first step. That is in their one round, and so is the project's ledger now.
+- **Python** runs each call of many reads under `Keel::for_one_call`. `Project::stat` does so by itself.
+- **A mount's rename** is one move, on the guard that its file has no lease. If the file has just been closed, the move names the save (X6) and leaves right behind it. A private project's move cannot, since its tag is made from the stored version. After a refusal, and where the leases are in another ring, the rename takes leases as before.
+
+## Folders' names in the kernel
+
+With `default_permissions` each part of a path cost a lookup and a `getattr`. The kernel cannot tell that `getattr` from a program's `stat`, which must be fresh ([MT3](bugs/MT3.md)). So the mount now checks modes itself. That is 30 lines, since only its owner can reach it, and she may always read and search. **`--allow-other` must pass `default_permissions` again.**
+
+Each call that begins at a folder checks the whole way there, in memory, and answers `ESTALE` if a name has passed on. Two things nearly went wrong:
+
+- The judge of other users' links followed the kernel's lookups one by one, and a kept name would have ended its watch. It now passes folders as the kernel does.
+- The kernel refuses to open or unlink a folder's name without asking. So for as long as it keeps the name, a file that has replaced the folder gives `EISDIR`. That is why the time is 0.1 s, and not the 0.9 s that the study proposed. A busy path is still looked up only ten times a second.
+
+## Figures
+
+FIGURES
+
+## Next
+
+**A mount's saves** still may make a pair, and report it (`namesakes.rs`). Its program has been told that the file is written, so a refusal needs somewhere to put the bytes. A file that meets a folder can become a conflict's copy. A folder that meets a file needs one for the whole folder, with its open files. Build that, drop `with_any_names` from `Exact::new`, and delete `namesakes.rs`.
+
+**S3's upload of one part** is three calls that each wait for a certificate, so 4.5 is its floor. To reach 3.3, `CreateMultipartUpload` must answer without the ring: the id would be a signed `BeginUpload`, and the first part would follow it by X6. A denial would then show only at the first part, and `ListMultipartUploads` at another gateway could lack the upload.
+
+**`publish`** is three updates in turn. Its last could follow the stagings by X6, but a publication cannot see what was staged in its own block.
+
+### Locks as leases in the ring
+
+This is a design, and none of it is built.
+
+- **State.** A new part of a project, keyed by path and holder, so that it splits and is shed as the files are. A lease has its author, the mount's token, whether it is shared, its end in steady time, and its era. So a recovery voids it with no further code. It makes no version, and does not count against the quota. An author may have 4,096 in a project's ring. A chore drops those that have lapsed.
+- **`Op::Lease { holder, want }`**, where `want` is exclusive, shared or none, takes, renews or ends one. The ring refuses it while a rival has not lapsed, and says until when. That replaces the shares, the rivals and `must_give_way`. The outcome is the file's latest version, and its certificate raises the floor. So a granted lock has brought its file up to date (PU7), in 1.5 round trips where it takes 2.6 now. In a split project the holder still needs a round of the other rings.
+- **Ending a lease follows the last save by X6,** so an unlock does not wait for that save's answer.
+- **A move is refused** if another holder has a lease on its source, and takes its own holder's leases along. A file's lease is in the file's ring, so this needs no guard and no second way. `for_moving`, `outwait_locks`, `lease_new_names` and `Guard::NoLease` go.
+- **A save is not refused** for another's lease, since locks are advisory, and `keel cp` must not hang on a dead mount. The holder's saves carry a new guard, *I hold this lease*. So a holder that has lapsed gets a conflict's copy, where today it learns that later.
+- **A folder's move of many requests** takes a lease on each of its two prefixes, in every ring that holds part of them, in the order of the rings. Keep those in one short list for the project, as publications are, which both halves of a split inherit. A lock checks that list, and a prefix's lease checks for leases below.
+- **Waiting** needs `Query::Leases(prefix)`, at the nearest server. It also serves `F_GETLK` and read-only mounts.
+- **An exclusive create** is a save with the same refusal, and takes no lease. Its certificate is the round that makes what follows fresh, and its removal already has a place in the order of closes.
+- **`.keel-locks`** stays in old projects, as deleted names. Keep `is_lease` for reading those, and delete the rest.
+
+Build it in this order: the state and the operation, with `execution`'s tests; the fake in `mount/src/tests`; `leases.rs`; the renames. The tests in `locks.rs` and `shares.rs` should pass unchanged.
