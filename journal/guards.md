@@ -27,7 +27,7 @@ These were weighed by reading, and only the chosen ones were built.
 
 ## What each interface does now
 
-- **`cp`** asks its nearest server whether the destination is a folder. It confirms a yes by a fresh read, and lets the ring check a no. `cp -r` into what seems a new folder saves each file on condition that it is absent, and so need not read what the project keeps. After a wrong guess the command starts again, with fresh reads. A named pipe cannot be read twice, so it never guesses.
+- **`cp`** asks its nearest server whether the destination is a folder. It confirms a yes by a fresh read, and lets the ring check a no. `cp -r` into what seems a new folder saves each file on condition that it is absent, and so need not read what the project keeps. After a wrong guess the command plans again, with fresh reads, and leaves out what it has saved. If it then needs consent and has none, those new files stay. A named pipe cannot be read twice, so it never guesses.
 - **The site** takes the nearest server's word that a path has never had a file. The save is on condition of that.
 - **`publish`** lists at its own site, since the certificate that began the publication has raised the floor.
 - **Plans** still read, since they must refuse before the first step. That is in their one round, and so is the project's ledger now.

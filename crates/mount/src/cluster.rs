@@ -331,7 +331,7 @@ fn guards_in_keel(guards: &[Guard]) -> Vec<keel::exact::Guard> {
     Vec::from_iter(guards.iter().map(|guard| match guard {
         Guard::NoLease(name) => Path(lease_of(name), Condition::Absent),
         Guard::NoLeaseBelow(folder) => NothingBelow(folder_of_lease(folder)),
-        Guard::NoSuchFolder(folder) => NothingBelow(folder.clone()),
+        Guard::EmptyFolder(folder) => NothingBelow(folder.clone()),
     }))
 }
 

@@ -83,7 +83,8 @@ pub enum Guard {
     NoLease(String),
     /// Neither this folder nor anything below it has a lease.
     NoLeaseBelow(String),
-    NoSuchFolder(String),
+    /// It has no marker either.
+    EmptyFolder(String),
 }
 
 pub struct Save<'a> {

@@ -47,11 +47,11 @@ fn a_copy_goes_into_a_folder_that_the_nearest_server_did_not_show() {
     let cluster = Cluster::start();
     Shell::new(&cluster).script(&format!(
         "{MEANWHILE}
-         echo mine > a; echo theirs > b; mkdir d; echo mine > d/f
+         echo mine > a; echo theirs > b; mkdir d; echo mine | tee d/e > d/f
          meanwhile a 'keel cp b keel://demo/sub/' keel cp a keel://demo/sub
          test \"$(keel ls -r keel://demo/ | grep sub | xargs)\" = 'sub/a sub/b'
          meanwhile d/f 'keel cp b keel://demo/kept/f' keel cp -r d keel://demo/kept
-         test $(keel cat keel://demo/kept/f) = mine
+         test $(keel cat keel://demo/kept/f) = mine -a $(keel log --json keel://demo/kept/e | wc -l) = 1
          keel project set demo --keep-versions 0 --yes
          meanwhile d/f 'keel cp b keel://demo/new/f' keel cp -r d keel://demo/new && exit 1
          test $? = 2 -a $(keel cat keel://demo/new/f) = theirs"

@@ -303,6 +303,7 @@ fn the_other_commands_know_links_and_folders() {
     assert_eq!(shape(&shell, "back"), shape(&shell, "t"));
     shell.script("keel cp -r keel://demo/u/ keel://demo; keel verify -r keel://demo --local t --allow-extra");
 
-    shell.script("rm -r t/full; echo x > t/full; keel cp t/full keel://demo/");
+    shell.script("rm -r t/full; echo x > t/full");
+    shell.save_by_any_name("full", "x\n");
     shell.fails("verify -r keel://demo --local t", 7, "1 local files are not saved");
 }

@@ -150,7 +150,7 @@ impl Store {
         match guard {
             Guard::NoLease(name) => !leased.any(|it| it == name),
             Guard::NoLeaseBelow(folder) => !leased.any(|it| it.starts_with(folder)),
-            Guard::NoSuchFolder(folder) => self.at(u64::MAX, folder).is_empty(),
+            Guard::EmptyFolder(folder) => self.at(u64::MAX, folder).is_empty(),
         }
     }
 

@@ -68,6 +68,12 @@ impl<'a> Batch<'a> {
         self.errors.push(error);
     }
 
+    /// For jobs that will be tried again.
+    pub fn forget_failures(&mut self) {
+        self.errors.clear();
+        self.undone = 0;
+    }
+
     pub fn errors(&self) -> impl Iterator<Item = &anyhow::Error> {
         self.errors.iter()
     }

@@ -194,7 +194,7 @@ impl Rename<'_> {
                 Guard::NoLeaseBelow(format!("{old_path}{SHARES}")),
             ];
         }
-        let mut guards = BTreeSet::from([Guard::NoSuchFolder(new_path.clone())]);
+        let mut guards = BTreeSet::from([Guard::EmptyFolder(new_path.clone())]);
         for path in [old_path, new_path] {
             guards.insert(Guard::NoLeaseBelow(path.clone()));
             // Another mount may be moving a folder above.

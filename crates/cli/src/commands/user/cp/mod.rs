@@ -78,10 +78,14 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         return write_out(user_ctx, args.sources_in_keel(), args.version, Bytes::ALL).await;
     }
     let mut look = if args.can_start_again() { Look::Nearby } else { Look::Fresh };
-    while copy(user_ctx, &args, look).await? == Ended::ByAWrongGuess {
+    let mut batch = Batch::new(user_ctx);
+    let mut saved = BTreeSet::new();
+    while copy(user_ctx, &args, look, &mut batch, &mut saved).await? == Ended::ByAWrongGuess {
         look = Look::Fresh;
+        batch.forget_failures();
     }
-    Ok(())
+    batch.summarize("copied");
+    batch.finish()
 }
 
 /// How a copy finds out what is at its destination.
@@ -94,14 +98,23 @@ enum Look {
 
 #[derive(PartialEq, Eq)]
 enum Ended {
-    Well,
+    ForGood,
     ByAWrongGuess,
 }
 
-async fn copy(user_ctx: &UserCtx, args: &Args, look: Look) -> Result<Ended> {
+/// `saved` has the paths that an earlier try has saved, and gets this one's.
+async fn copy(
+    user_ctx: &UserCtx,
+    args: &Args,
+    look: Look,
+    batch: &mut Batch<'_>,
+    saved: &mut BTreeSet<String>,
+) -> Result<Ended> {
     let (labels, links) = (args.labels.to_metadata()?, LinkRule::new(args.trust_links));
     let Plan { mut copies, mut local_folders, failures, excluded, outward_links } =
         Plan::make(user_ctx, args, look).await?;
+    let user = &user_ctx.user.clone().keeping_pairs(Plan::paths_of(&copies));
+    copies.retain(|copy| copy.in_keel().is_none_or(|to| !saved.contains(&to.path)));
     let mut is_taken_for_new = false;
     if let (Place::Keel(to), true, Condition::Always) =
         (&args.destination, args.recursive && !args.consent.yes, args.condition())
@@ -113,9 +126,7 @@ async fn copy(user_ctx: &UserCtx, args: &Args, look: Look) -> Result<Ended> {
             ask_before_replacing(user_ctx, args.consent, to, &copies).await?;
         }
     }
-    let user = &user_ctx.user.clone().keeping_pairs(Plan::paths_of(&copies));
     tell_findings(user_ctx, &args.picking.excludes()?, &excluded, &outward_links, true);
-    let mut batch = Batch::new(user_ctx);
     failures.into_iter().for_each(|error| batch.add(Err(error)));
     local_folders.retain(|(path, attributes)| {
         let prepared = path.prepare_folder(*attributes).with_context(|| format!("cannot create {path}"));
@@ -139,6 +150,9 @@ async fn copy(user_ctx: &UserCtx, args: &Args, look: Look) -> Result<Ended> {
     let copier = Copier { user, labels: &labels, links: &links };
     let take = |done: Result<Done>| {
         progress.count_one();
+        if let (true, Ok(Done::Saved(to, _))) = (is_taken_for_new, &done) {
+            saved.insert(to.path.clone());
+        }
         batch.add(done.map(|done| line(user_ctx, done)));
     };
     let undone = if args.recursive {
@@ -168,8 +182,7 @@ async fn copy(user_ctx: &UserCtx, args: &Args, look: Look) -> Result<Ended> {
     if look == Look::Nearby && batch.errors().any(shows_a_folder) {
         return Ok(Ended::ByAWrongGuess);
     }
-    batch.summarize("copied");
-    batch.finish().map(|()| Ended::Well)
+    Ok(Ended::ForGood)
 }
 
 /// Whether the nearest server has no such folder. There is then nothing to ask about, as long as nothing is replaced.

@@ -70,7 +70,7 @@ impl Copy {
         }
     }
 
-    fn in_keel(&self) -> Option<&Address> {
+    pub fn in_keel(&self) -> Option<&Address> {
         if let Self::Upload(_, to, _) = self { Some(&to.address) } else { None }
     }
 
