@@ -64,12 +64,13 @@ impl<'a> Shell<'a> {
     }
 
     /// Saves a file in `demo`, even one that then shares its name with a folder, as S3 may.
-    pub fn save_by_any_name(&self, path: &str, text: &'static str) {
+    pub fn save_by_any_name(&self, path: &str, text: &str) {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let mut options = keel::Options::default();
             options.profile = Some(self.profile.folder().into());
             let keel = keel::Keel::open_with(options).await.unwrap().with_any_names();
-            keel.project("demo").await.unwrap().write(path, text, keel::Condition::Always).await.unwrap();
+            let project = keel.project("demo").await.unwrap();
+            project.write(path, text.to_owned(), keel::Condition::Always).await.unwrap();
         });
     }
 

@@ -102,11 +102,17 @@ fn all_texts(shell: &Shell, seed: u64, folders: &[String]) -> BTreeSet<String> {
 
 /// A third person saves or deletes a file in Keel, or erases the history. Either may leave a local file the only copy.
 fn meddle(shell: &Shell, seed: u64, rng: &mut SeededRng) {
-    let file = format!("keel://demo/{seed}/{}", NAMES[rng.below(NAMES.len())]);
-    shell.script(&match rng.below(3) {
-        0 => format!("keel rm {file} || true"),
-        _ => format!("printf third{seed}-{:03} | keel cp - {file} || test $? = 2", rng.throws),
-    });
+    let path = format!("{seed}/{}", NAMES[rng.below(NAMES.len())]);
+    if rng.below(3) == 0 {
+        shell.script(&format!("keel rm keel://demo/{path} || true"));
+    } else {
+        let text = format!("third{seed}-{:03}", rng.throws);
+        let save = format!("printf {text} | keel cp - keel://demo/{path} 2>&1 || test $? = 2 -o $? = 4");
+        // S3 can still save below a file.
+        if shell.script(&save).contains("is in the way") {
+            shell.save_by_any_name(&path, &text);
+        }
+    }
     if rng.below(2) == 0 {
         each_version(shell, seed, async |user, key, version, is_latest| {
             if !is_latest {
