@@ -45,7 +45,17 @@ Each call that begins at a folder checks the whole way there, in memory, and ans
 
 ## Figures
 
-FIGURES
+These are waits divided by 200 ms, with all sites 200 ms apart. Each is the least that was seen, on a machine with five times as many busy threads as cores. There a bare save, whose floor is 1.5, took 1.7 to 1.9.
+
+| act | 569b872d, idle | now, busy | target |
+|---|---|---|---|
+| a small save by `cp`; in the site | 2.6; 2.6 | 1.9; 1.8 | 1.8 |
+| `cp -r` of ten | 3.7 | 2.2 | 1.8 |
+| 1 MB by `cp`; in the site | 3.7; 3.7 | 3.0; 3.2 | 2.8 |
+| a mount's rename of a file; of a folder | 5.8; 9.3 | 1.7; 3.1 | 1.8; 2.8 |
+| an editor's save; `git commit`; `rsync` of ten | 8.9; 20; 91 | 5.1; 15; 42 | 4.7; 10; 35 |
+| Python's `mv`; `copy`; `put`; `exists` | 6.6; 5.6; 3.6; 2.0 | 2.7; 2.7; 3.0; 1.0 | 2.7; 2.7; 2.7; 1.1 |
+| `publish` of ten | 6.8 | 5.6 | 4.5 |
 
 ## Next
 
