@@ -45,17 +45,32 @@ Each call that begins at a folder checks the whole way there, in memory, and ans
 
 ## Figures
 
-These are waits divided by 200 ms, with all sites 200 ms apart. Each is the least that was seen, on a machine with five times as many busy threads as cores. There a bare save, whose floor is 1.5, took 1.7 to 1.9.
+These are waits divided by 200 ms, with all sites 200 ms apart. Each is the least of up to three in one run, on a machine with five times as many busy threads as cores. There a bare save, whose floor is 1.5, took 1.6 to 1.7. Two runs under more load were slower by 0.1 to 0.8 an act, and gave 42 for `rsync` and up to 19 for `git commit`.
 
-| act | 569b872d, idle | now, busy | target |
+| act | 569b872d | now, busy | target |
 |---|---|---|---|
-| a small save by `cp`; in the site | 2.6; 2.6 | 1.9; 1.8 | 1.8 |
-| `cp -r` of ten | 3.7 | 2.2 | 1.8 |
-| 1 MB by `cp`; in the site | 3.7; 3.7 | 3.0; 3.2 | 2.8 |
-| a mount's rename of a file; of a folder | 5.8; 9.3 | 1.7; 3.1 | 1.8; 2.8 |
-| an editor's save; `git commit`; `rsync` of ten | 8.9; 20; 91 | 5.1; 15; 42 | 4.7; 10; 35 |
-| Python's `mv`; `copy`; `put`; `exists` | 6.6; 5.6; 3.6; 2.0 | 2.7; 2.7; 3.0; 1.0 | 2.7; 2.7; 2.7; 1.1 |
-| `publish` of ten | 6.8 | 5.6 | 4.5 |
+| a small save by `cp`; in the site; `cp -r` of ten | 2.6; 2.6; 3.7 | 1.78; 1.64; 1.88 | 1.8 |
+| 1 MB by `cp`; the site; a mount; Python | 3.7; 3.7; 2.7; 2.6 | 2.96; 2.81; 2.80; 2.78 | 2.8 |
+| a mount's rename of a file; of a folder | 5.8; 9.3 | 1.60; 2.67 | 1.8; 2.8 |
+| an editor's save; `git commit`; `rsync` of ten | 8.9; 20; 91 | 5.0; 13.9; 36.9 | 4.7; 10; 35 |
+| Python's `mv`; `copy`; `put`; `exists` | 6.6; 5.6; 3.6; 2.0 | 2.63; 2.67; 2.62; 1.02 | 2.7; 2.7; 2.7; 1.1 |
+| `publish` of ten | 6.8 | 5.0 | 4.5 |
+
+An editor's save and `publish` are three updates each, so what is over 4.5 is the machine's. The move that leaves behind its save took `sed -i` from 5.6 to 3.4 by itself. **`git commit` is a real miss.** It was not traced. The likely cause is that it makes folders for its objects, and a move cannot follow a folder's save, which has no place in the order.
+
+Whole jobs in a mount, at real distances, one run each. The earlier figures are from another day's machine, so trust the mount's `read` calls more than the seconds.
+
+| job | 00a1d654 | 569b872d | now |
+|---|---|---|---|
+| a loader reads 2,000 files | 0.4 s, 8,100 | 1.1 s, 30,300 | 0.6 s, 12,300 |
+| `diff -r` of them | 0.3 s, 6,100 | 1.6 s, 48,500 | 0.2 s, 12,200 |
+| `python -m venv` | 11 s, 20,400 | 30 s, 222,600 | 15 s, 30,100 |
+| `git commit` of 10 | 2.5 s | 6.1 s | 3.5 s |
+| `rsync` of 100 | 44 s | 88 s | 33 s |
+
+The calls that remain over 00a1d654's are lookups of files, which MT3 needs. What X8 costs a ring was not measured: `block_cost` has `--any-names` for that. The lab's load still saves without X8, and should call `keeping_a_tree`.
+
+**A wrong guess.** At first `cp -r` began again from the start after a conflict, and so saved some files twice. The model of the commands found that.
 
 ## Next
 
