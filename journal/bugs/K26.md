@@ -47,3 +47,7 @@ So the test now also demands that it goes on voting.
 ## After CO40 and CO41
 
 Those fixes shift the timing of a copy a little, and the member then caught up on the test's one seed. So the test now demands that on six seeds, the first among them. It still fails.
+
+## After blocks came from disk
+
+A copy now has one round, and [a replay](../replaying-from-disk.md) sizes its ranges and its patience by what arrives. The test still fails, and was not traced again. The client's choice of witness is unchanged.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_proof::ServerId;
-use keel_wire::admin::{Activity, Instruction};
+use keel_wire::admin::Instruction;
 
 use super::{Detour, Recovery};
 use crate::{Error, Operator, RingSurvey, Transport};
@@ -12,7 +12,7 @@ use crate::{Error, Operator, RingSurvey, Transport};
 pub(super) const POLL: Duration = Duration::from_millis(200);
 
 /// How long the survivors have for one step, such as syncing a fence or fetching a few blocks. It begins again while one of
-/// them gets on with a copy, up to the second time.
+/// them gets on with a copy or a replay, up to the second time.
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 const LONGEST_STEP: Duration = Duration::from_secs(3600);
 
@@ -62,11 +62,16 @@ impl<T: Transport> Operator<T> {
             if is_enough(&now, &done) {
                 return Ok(now);
             }
-            let copying = Vec::from_iter(lagging.iter().copied().filter(|it| now.is(*it, Activity::Copying)));
-            for (server, (holdings, _)) in self.holdings(&copying).await {
+            let answering = Vec::from_iter(lagging.iter().copied().filter(|it| now.seats.contains_key(it)));
+            for (server, (holdings, _)) in self.holdings(&answering).await {
                 let held = holdings.rings.iter().find(|held| held.ring == instruction.ring);
                 let bytes = held.and_then(|held| held.copy).map_or(0, |copy| copy.bytes);
-                if copied.insert(server, bytes).is_some_and(|before| before < bytes) {
+                let height = now.seats[&server].certificate.as_ref().map(|it| it.header.height);
+                let is_behind = height < now.certificate().map(|it| it.header.height);
+                if copied
+                    .insert(server, (height, bytes))
+                    .is_some_and(|before| is_behind && before < (height, bytes))
+                {
                     advanced = self.transport.now();
                 }
             }

@@ -103,6 +103,13 @@ impl Marks {
         }
     }
 
+    /// Lets a check go on from here until the next checkpoint. This is not stored, since its last blocks may not be durable.
+    pub fn remember(&mut self, ring: RingId, mark: Mark) {
+        if self.whole.contains_key(&ring) {
+            self.marks.entry(ring).or_default().get_or_insert(mark);
+        }
+    }
+
     pub fn on_blocks(&mut self, ring: RingId, blocks: &[Arc<Block>]) {
         let Some(whole) = self.whole.get_mut(&ring) else { return };
         let entries = blocks.iter().flat_map(|block| &block.batch.entries);

@@ -461,6 +461,12 @@ impl Reconciler {
         if was_counting && !pass.is_counting() {
             if pass.purpose != Purpose::Collect {
                 self.on_checked(now, &pass, &snapshot, ctx, scrub, out);
+                // A joiner takes its seat at once, and must then check again.
+                if backfill.waiting_since(pass.ring).is_none() {
+                    let (header, tally) = (snapshot.certificate.header.clone(), pass.tally());
+                    let audit = Audit { due: header.time + self.rest_for(tally), ..Audit::default() };
+                    self.marks.remember(pass.ring, Mark { header, tally, audit });
+                }
             }
             self.last.insert(pass.ring, (pass.released, pass.found.bytes));
             self.by_size.insert(pass.ring, std::mem::take(&mut pass.by_size));

@@ -20,6 +20,11 @@ use crate::{JOB, LARGE, RING, audit, between_members, cluster, keep_saving, save
 
 #[track_caller]
 fn recover(sim: &mut Sim, lost: &[ServerId]) {
+    recover_within(sim, lost, JOB);
+}
+
+#[track_caller]
+fn recover_within(sim: &mut Sim, lost: &[ServerId], limit: Duration) {
     let lost = lost.to_vec();
     let job = sim.operate(async move |operator| {
         let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
@@ -27,7 +32,7 @@ fn recover(sim: &mut Sim, lost: &[ServerId]) {
         let results = operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await?;
         results.into_iter().collect::<Result<Vec<_>, _>>()
     });
-    sim.finish(&job, JOB).expect("the recovery ends").unwrap();
+    sim.finish(&job, limit).expect("the recovery ends").unwrap();
     sim.confirm_members();
 }
 
@@ -308,4 +313,27 @@ fn a_leaver_gives_the_new_members_the_blocks_or_the_state_that_nobody_else_has()
         assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
         audit(&mut sim, number.next());
     }
+}
+
+/// The survivor that is behind takes over a minute to copy the ring, and the recovery needs it.
+#[test]
+fn a_recovery_waits_for_a_slow_copy_that_moves() {
+    let shape = Shape {
+        links: Some(Capacity::default()),
+        spares: vec![SiteId(1), SiteId(2)],
+        ..Shape::tolerating(1)
+    };
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    let (lost, behind) = (servers([1, 2]), ServerId(3));
+    sim.kill(behind);
+    keep_saving(&mut sim, &[40_000], |sim| sim.now() > secs(25));
+    let number = save(&mut sim, 0, 100);
+    sim.run_for(secs(12));
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.degrade(SiteId(3), Some(SiteLink { mbit_s: Some(1), loss_percent: 0.0 }));
+    sim.start(behind);
+    let began = sim.now();
+    recover_within(&mut sim, &lost, secs(300));
+    assert!(sim.now() - began > secs(40), "the copy is slow");
+    assert_eq!(save(&mut sim, 0, 100).count(), number.count() + 1);
 }
