@@ -67,7 +67,7 @@ end_cluster() {
 
 describe() {
     port[$1]=$((17000 + 2 * ${#port[@]}))
-    echo "$1 = { site = \"${1%-*}\", address = \"$host:${port[$1]}\", key = \"$(admin prepare "$1" 2> /dev/null)\"," \
+    echo "$1 = { site = \"${1%-*}\", address = \"$host:${port[$1]}\", key = \"$(admin prepare "$@" 2> /dev/null)\"," \
         "config.metrics = \"$host:$((port[$1] + 1))\" }" >> cluster.toml
 }
 

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Tries Keel with very many files, prints each figure beside its target, and exits with 1 on a miss, or 2 if it cannot tell.
 #
-#   size.sh FILES [ROW...]    rows: built restart away wipe drain waits listing unchanged bulk split projects, which are the
+#   size.sh FILES [ROW...]    rows: built restart away wipe drain waits listing unchanged bulk split projects secondary, which are the
 #                             default, and calibration
 #
 # Each row gets a new cluster, with the files that its target names or with FILES, whichever is less. docs/inside/lab.md has more.
@@ -11,7 +11,7 @@ set -u
 export LC_ALL=C
 most=${1:?usage: size.sh FILES [ROW...]} limit=${LIMIT_S:-600} memory=${MEMORY_MIB:-1024} rate=${RATE:-5000}
 shift
-(($#)) || set -- built restart away wipe drain waits listing unchanged bulk split projects
+(($#)) || set -- built restart away wipe drain waits listing unchanged bulk split projects secondary
 here=$(dirname "$(realpath "$0")")
 # shellcheck source-path=SCRIPTDIR source=size-cluster.sh
 source "$here/size-cluster.sh"
@@ -133,6 +133,24 @@ row_drain() {
     copy=$took
     await test ! -e "/proc/${pid[drain]}" && ! wait "${pid[drain]}" && took=never
     report "a drain" "$(in_words "$took"), and its copy $(in_words "$copy")" "1.2 times its copy" "$took <= 1.2 * $copy"
+}
+
+has_served() {
+    keel cat --max-stale 5s keel://p/first > /dev/null 2>&1 &&
+        page a-s metrics | awk -v ring="{ring=\"$ring\"}" '$1 == "keel_ring_head_age_seconds" ring && $2 < 3 { ok = 1 } END { exit !ok }'
+}
+row_secondary() {
+    size 100000000
+    aged 4
+    busy
+    describe a-s --secondary
+    must admin add cluster.toml --yes
+    cp keel-servers/a-s/founding.keel a-s
+    begin
+    start a-s
+    await has_served
+    calm
+    report "a new secondary serves" "$(in_words "$took"), at $carried saves a second" "5 s" "$took <= 5"
 }
 
 # Sets `reads` and `saves` to the p99 of each, or to `failures`.

@@ -72,7 +72,7 @@ pub enum Write {
     /// Announces a state transfer for this ring, which relies on the nodes that it finds on the disk. From now on, no
     /// node is freed because the ring was abandoned, or because a state that a recovery has dropped does not use it.
     BeginCopy(EpochChain),
-    /// Encoded nodes of a ring's Merkle map, copied from a peer, children before parents.
+    /// Encoded nodes of a ring's Merkle map, copied from a peer. A state transfer writes children before parents.
     Nodes(RingId, Vec<(Hash, Blob)>),
     /// For a ring that this server has left. Releases the ring's pins, and deletes its checkpoint and all its nodes
     /// once this part's earlier checkpoints are stored. Later nodes or a later checkpoint of the ring may cancel

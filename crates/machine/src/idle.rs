@@ -13,13 +13,19 @@ const UNUSED_BLOCK_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The longest that a ring waits to follow this header, whose state is given, with another.
 pub fn idle_block_interval(header: &Header, state: &State) -> Duration {
-    if is_unused(header, state) { UNUSED_BLOCK_INTERVAL } else { IDLE_BLOCK_INTERVAL }
+    // A cache may not hold the nodes that would tell.
+    if has_had_no_update(header) && state.has_projects() != Ok(true) {
+        UNUSED_BLOCK_INTERVAL
+    } else {
+        IDLE_BLOCK_INTERVAL
+    }
 }
 
 /// Whether this is a ring for projects that has never had one.
 pub fn is_unused(header: &Header, state: &State) -> bool {
-    header.ring != RingId::CATALOG
-        && header.updates == 0
-        && header.handover.is_none()
-        && state.has_projects() == Ok(false)
+    has_had_no_update(header) && state.has_projects() == Ok(false)
+}
+
+fn has_had_no_update(header: &Header) -> bool {
+    header.ring != RingId::CATALOG && header.updates == 0 && header.handover.is_none()
 }

@@ -68,6 +68,8 @@ pub enum RareEvent {
     CaughtUpByCopy,
     /// Began to copy a ring's state.
     CopiedState,
+    /// A secondary took its first header of a ring, or one whose blocks it had wanted to replay.
+    SkippedBlocks,
     /// Gave up on the server that a state was being copied from.
     DroppedCopySource,
     /// Stopped copying a state, since the disk is almost full. The copy goes on once space has been freed.

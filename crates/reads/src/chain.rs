@@ -10,7 +10,8 @@ use std::time::Duration;
 use keel_execution::{Error, Rules};
 use keel_machine::{Context, Instant, Snapshot};
 use keel_proof::{
-    Block, Certificate, Committee, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, Verified,
+    Block, Certificate, Committee, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, Op,
+    Verified,
 };
 use keel_wire::reads::{Push, Tip};
 use keel_wire::{BLOCK_MEMORY, PUSH_MEMORY};
@@ -32,6 +33,7 @@ pub struct Chain {
     /// The recent blocks, oldest first. They have no gap, and end in the snapshot's header.
     window: VecDeque<Segment>,
     window_bytes: usize,
+    last_weighty: Height,
 }
 
 /// One or more consecutive blocks, and the certificate of the last.
@@ -62,11 +64,16 @@ pub enum Pushed {
 
 impl Chain {
     pub fn new(snapshot: Snapshot) -> Self {
-        Self { snapshot, window: VecDeque::new(), window_bytes: 0 }
+        Self { snapshot, window: VecDeque::new(), window_bytes: 0, last_weighty: Height(0) }
     }
 
     pub fn header(&self) -> &Header {
         &self.snapshot.certificate.header
+    }
+
+    /// The height of the last block that did more than save and delete, such as to end a right.
+    pub fn last_weighty(&self) -> Height {
+        self.last_weighty
     }
 
     /// The newest certificate, with the epoch changes that a peer who knows `epoch` needs to verify it.
@@ -90,6 +97,9 @@ impl Chain {
             Some(first) => first.header.parent == self.header().hash(),
             None => snapshot.certificate.header == *self.header(),
         };
+        if let Some(weighty) = blocks.iter().rfind(|block| !is_plain(block)) {
+            self.last_weighty = weighty.header.height;
+        }
         let decoded_bytes = keel_wire::memory_bytes(&blocks);
         let fits = bytes <= SEGMENT_BYTES && decoded_bytes <= BLOCK_MEMORY;
         if !builds_on_ours || !fits {
@@ -255,6 +265,12 @@ pub fn take_page(
         known.follow(verifier, directory, page)?;
     }
     Ok(known.committee().epoch > before)
+}
+
+/// Whether a block has nothing but saves and deletes. Those change one file each, and nobody's right.
+pub fn is_plain(block: &Block) -> bool {
+    let mut ops = block.batch.entries.iter().map(|entry| entry.signed.request.op.unordered());
+    ops.all(|op| matches!(op, Op::Save { .. } | Op::Delete { .. }))
 }
 
 /// The order of headers. A recovery may go back in height, but only in a later epoch.

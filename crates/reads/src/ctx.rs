@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use keel_machine::admission::KnownUser;
 use keel_machine::flow::{BanList, LIAR_BAN};
-use keel_machine::{Action, Instant, Link, Notice, Now, Peer, RareEvent, Snapshot, Ticket};
-use keel_proof::{Hash, Invalid, RingId, Role, ServerId};
+use keel_machine::{Action, Instant, Link, Notice, Now, Peer, RareEvent, Snapshot, Ticket, Write};
+use keel_proof::{Blob, Hash, Invalid, RingId, Role, ServerId};
 use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 use crate::budget::Budget;
+use crate::crowd::Crowd;
 use crate::prefetch::Prefetches;
 use crate::serve::answers::{Answers, Recipient};
 use crate::topology::Topology;
@@ -29,6 +30,7 @@ pub struct Ctx<'a> {
 pub struct Shared {
     pub budget: Budget,
     pub answers: Answers,
+    pub crowd: Crowd,
     /// The servers that were recently caught lying, in any ring.
     pub liars: BanList,
     /// Whether one of them is new since the last poll.
@@ -41,6 +43,8 @@ pub struct Shared {
     pub is_room_awaited: bool,
     /// The most memory for one ring's pushes that wait, if the server has little.
     pub push_bytes: Option<usize>,
+    /// How many fills have begun.
+    pub fills: u64,
     last_ticket: Ticket,
 }
 
@@ -59,6 +63,11 @@ impl Shared {
 }
 
 impl Ctx<'_> {
+    /// Whether we hold only part of the ring's map. Every server needs all of the catalog's.
+    pub fn is_cache(&self) -> bool {
+        self.topology.role == Role::Secondary && self.ring != RingId::CATALOG
+    }
+
     pub fn after(&self, wait: Duration) -> Instant {
         self.now.instant + wait
     }
@@ -112,6 +121,14 @@ impl Ctx<'_> {
         self.shared.last_ticket.0 += 1;
         self.out.push(Action::Checkpoint(self.shared.last_ticket, vec![snapshot]));
         self.shared.last_ticket
+    }
+
+    /// Stores fetched nodes, if the disk can take them (rules X3 and X5).
+    pub fn store_nodes(&mut self, nodes: Vec<(Hash, Blob)>) {
+        let disk = &self.topology.context.disk;
+        if !nodes.is_empty() && !disk.is_exhausted() && !disk.is_stuck() {
+            self.out.push(Action::Write(Write::Nodes(self.ring, nodes)));
+        }
     }
 
     /// Records and reports that a server lied.

@@ -5,7 +5,8 @@
 //! ```text
 //!  consensus, or a parent (follow::parent) ──▶ chain ──▶ follow::feed ──▶ children
 //!                                              ▲ └────▶ serve ─────────▶ readers
-//!          a peer's state ──▶ state_transfer ──┘
+//!          a peer's state ──▶ state_transfer ──┘          ▲
+//!                    a parent's nodes ──▶ cache ──────────┘
 //! ```
 //!
 //! - Nothing from another server is stored, served or passed on until it is verified.
@@ -16,7 +17,9 @@
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
 mod budget;
+mod cache;
 mod chain;
+mod crowd;
 mod ctx;
 mod follow;
 mod kept_orders;
@@ -31,5 +34,6 @@ mod reservations;
 mod serve;
 mod state_transfer;
 mod topology;
+mod trails;
 
 pub use read_server::ReadServer;

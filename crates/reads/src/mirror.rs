@@ -1,12 +1,13 @@
 //! This server's copy of one ring.
 //!
 //! On a member, the state comes from the server's own consensus part. On any other server, it comes from a *parent*:
-//! another server, which pushes the final blocks to each of its *children*.
+//! another server, which pushes the final blocks, or only their headers, to each of its *children*.
 //!
 //! The mirror is *current* only once that source has brought it up to date since the server started. Until then it
 //! pushes to no child, and only a primary offers a state transfer, to another (rule M6). It answers no read either,
 //! except for plain reads on a member that is *stranded* (rule R4).
 
+mod caching;
 mod gathering;
 mod pushes;
 
@@ -21,9 +22,12 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Attestation, Block, Epoch, EpochChain, Hash, PublicKey, RingId, Role, ServerId};
 use keel_wire::Tag;
 use keel_wire::admin::{Copying, HeldRing};
-use keel_wire::reads::{Read, Tip, ToMirror};
+use keel_wire::reads::{Pace, Read, Share, Tip, ToMirror};
 use keel_wire::reply::{Declined, Reply};
 
+use crate::cache::fetches::Fetches;
+use crate::cache::fill::Fill;
+use crate::cache::lender::{Lender, Offer};
 use crate::chain::{Chain, progress};
 use crate::ctx::Ctx;
 use crate::follow::{Demand, Feed, Offence, Parent};
@@ -31,6 +35,7 @@ use crate::serve::cold::ColdRead;
 use crate::serve::{ChunkRead, Reads};
 use crate::state_transfer::{Supply, Transfer};
 use crate::topology::Topology;
+use caching::{Errand, Kept, Waker, Waking};
 pub use pushes::Checked;
 use pushes::Pushes;
 
@@ -78,6 +83,15 @@ pub struct Mirror {
     feed: Feed,
     supply: Supply,
     reads: Reads,
+    lender: Lender,
+    fetches: Fetches<Errand>,
+    waking: Option<Waking>,
+    /// Whether this is a cache, and its site's keeper of the ring, as of the last poll.
+    is_cache: bool,
+    is_keeper: bool,
+    kept: Kept,
+    /// The parent that we have asked for its newest header, with the epochs that lead to it.
+    asked_for_tip: Option<ServerId>,
     /// The child rings from before this epoch have already been reported to the [`ReadServer`](crate::ReadServer).
     child_rings_told: Epoch,
     /// The first snapshots of child rings that have not been reported yet.
@@ -88,6 +102,7 @@ pub struct Mirror {
 struct Following {
     parent: Parent,
     pushes: Pushes,
+    fill: Option<Fill>,
     cut_off_at: Instant,
     checkpoint_at: Instant,
     /// The updates since the last checkpoint, counted in small saves.
@@ -120,6 +135,13 @@ impl Mirror {
             feed: Feed::default(),
             supply: Supply::default(),
             reads: Reads::new(),
+            lender: Lender::default(),
+            fetches: Fetches::default(),
+            waking: None,
+            is_cache: false,
+            is_keeper: false,
+            kept: if recovered.is_some_and(has_root) { Kept::Newest } else { Kept::Nothing },
+            asked_for_tip: None,
             child_rings_told: Epoch(0),
             child_snapshots: Vec::new(),
         }
@@ -162,6 +184,17 @@ impl Mirror {
         self.transfer.is_some()
     }
 
+    /// The state that another server could copy from us, or from which a recovery could go on.
+    fn offered(&self) -> Option<&Chain> {
+        if !self.current {
+            None
+        } else if self.is_cache {
+            self.kept().filter(|_| self.is_keeper)
+        } else {
+            self.chain.as_ref()
+        }
+    }
+
     /// The ring's entry in a status report. `None` if we neither hold the ring nor are trying to get it.
     pub fn report(&self, now: Instant) -> Option<HeldRing> {
         let served = self
@@ -170,7 +203,7 @@ impl Mirror {
         let repair = self.repair.filter(|(_, until)| now < *until).map(|(repair, _)| repair);
         let copy = self.transfer.as_ref().map(|transfer| transfer.progress(now)).or(repair);
         let held = served.is_some() || copy.is_some() || self.following.is_some();
-        let certificate = self.served().map(|snapshot| snapshot.certificate.clone().into_inner());
+        let certificate = self.offered().map(|chain| chain.snapshot.certificate.clone().into_inner());
         held.then_some(HeldRing { ring: self.epoch_chain.committee().ring, served, certificate, copy })
     }
 
@@ -210,7 +243,8 @@ impl Mirror {
     pub fn inherit(&mut self, ctx: &mut Ctx, first: Snapshot) {
         if self.chain.is_none() && self.transfer.is_none() {
             ctx.checkpoint(first.clone());
-            self.chain = Some(Chain::new(first));
+            let kept = if ctx.topology.always_follows(ctx.ring) { Kept::Newest } else { Kept::Nothing };
+            (self.chain, self.kept) = (Some(Chain::new(first)), kept);
         }
     }
 
@@ -234,9 +268,13 @@ impl Mirror {
 
 /// Requests from clients.
 impl Mirror {
-    pub fn on_read(&mut self, ctx: &mut Ctx, link: Link, mut read: Box<Read>) {
-        self.catch_up_for(ctx, &mut read);
+    pub fn on_read(&mut self, ctx: &mut Ctx, link: Link, read: Box<Read>) {
         self.count_read(ctx, link, read.tag, read.delegation.user, 0);
+        self.serve(ctx, link, Waker::Read(read));
+    }
+
+    fn serve_read(&mut self, ctx: &mut Ctx, link: Link, mut read: Box<Read>) {
+        self.catch_up_for(ctx, &mut read);
         match (self.admit(ctx, read.epoch), newest(self.current, &self.held, &self.chain)) {
             (None, _) if !self.current && read.nonce.is_some() => {
                 ctx.decline(link, read.tag, Declined::NoQuorum)
@@ -256,6 +294,10 @@ impl Mirror {
     pub fn on_chunk_read(&mut self, ctx: &mut Ctx, link: Link, read: ChunkRead) {
         let bytes = read.span.end.saturating_sub(read.span.start).min(CHUNK_BYTES);
         self.count_read(ctx, link, read.tag, read.delegation.user, bytes);
+        self.serve(ctx, link, Waker::Chunk(read));
+    }
+
+    fn serve_chunk(&mut self, ctx: &mut Ctx, link: Link, read: ChunkRead) {
         match (self.admit(ctx, Epoch(0)), newest(self.current, &self.held, &self.chain)) {
             (None, Some(chain)) => self.reads.on_chunk_read(ctx, &chain.snapshot, link, read),
             (why, _) => ctx.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
@@ -263,7 +305,10 @@ impl Mirror {
     }
 
     fn count_read(&mut self, ctx: &mut Ctx, link: Link, tag: Tag, user: PublicKey, bytes: u64) {
-        if self.demand.count_read(ctx.now.instant, user, bytes) && ctx.topology.shares_reads_of(ctx.ring) {
+        self.wake(ctx);
+        if self.demand.count_read(ctx.now.instant, &mut ctx.shared.crowd, user, bytes)
+            && ctx.topology.shares_reads_of(ctx.ring)
+        {
             ctx.reply(link, tag, Reply::Crowded(ctx.ring));
         }
     }
@@ -438,13 +483,27 @@ impl Mirror {
 /// Messages from other servers.
 impl Mirror {
     pub fn on_message(&mut self, ctx: &mut Ctx, from: ServerId, message: ToMirror) {
-        if !matches!(message, ToMirror::Push(_) | ToMirror::FetchChunks(..) | ToMirror::Chunks(..)) {
+        if !matches!(
+            message,
+            ToMirror::Push(_) | ToMirror::FetchChunks(..) | ToMirror::Chunks(..) | ToMirror::Fetched { .. }
+        ) {
             self.catch_up(ctx);
         }
         match message {
-            ToMirror::Follow { held, mend, idle } => {
-                self.demand.insist(ctx.now.instant);
-                self.feed.on_follow(ctx, from, held, mend, idle);
+            ToMirror::Follow { held, mend, idle, wish } => {
+                if wish.pace == Pace::Prompt {
+                    self.wake(ctx);
+                }
+                if mend || wish.share == Share::Headers && wish.pace == Pace::Prompt {
+                    self.lender.expect_fetches(ctx.now.instant);
+                }
+                self.demand.insist(ctx.now.instant, wish);
+                self.feed.on_follow(ctx, from, held, mend, idle, wish);
+            }
+            ToMirror::Fetch(fetch) => self.lend(ctx, from, fetch, Offer::Unasked),
+            ToMirror::Fetched { number, nodes, .. } => self.on_fetched(ctx, from, number, nodes),
+            ToMirror::Compared(tip) if self.asked_for_tip.take_if(|asked| *asked == from).is_some() => {
+                self.on_parents_tip(ctx, from, tip)
             }
             ToMirror::Hurry(height) => self.feed.on_hurry(from, height),
             ToMirror::Push(push) => self.on_push(ctx, from, push),
@@ -469,7 +528,8 @@ impl Mirror {
                 if self.transfer.is_none()
                     && let Some(following) = &mut self.following
                 {
-                    following.parent.on_compared(ctx, from, tip, self.chain.as_ref().map(Chain::header));
+                    let header = following.pushes.received().or(self.chain.as_ref().map(Chain::header));
+                    following.parent.on_compared(ctx, from, tip, header);
                 }
             }
             ToMirror::FetchChunks(purpose, chunks) => {
@@ -503,13 +563,13 @@ impl Mirror {
                 // itself, and the copier takes the newest that it is offered. A damaged one is offered too: every
                 // member's may be, and each may have what another lacks.
                 let offered = if self.current {
-                    self.chain.as_ref()
+                    self.offered()
                 } else {
                     let is_needed = ctx.topology.is_primary(from) && ctx.topology.role == Role::Primary;
                     self.held.as_ref().or(self.chain.as_ref()).filter(|_| is_needed)
                 };
-                if let Some(chain) = offered {
-                    self.supply.on_pin(ctx, from, epoch, chain);
+                if let Some(snapshot) = offered.map(|chain| chain.snapshot.clone()) {
+                    self.supply.on_pin(ctx, from, epoch, &Chain::new(snapshot));
                 }
             }
             (ToMirror::FetchNodes { root, hashes }, _) => self.supply.on_fetch_nodes(ctx, from, root, hashes),
@@ -542,18 +602,27 @@ impl Mirror {
             .as_ref()
             .filter(|it| self.transfer.is_none() && !it.pushes.is_held_up)
             .map(|f| f.parent.deadline());
-        let feed = self.chain.as_ref().filter(|_| self.current).and_then(|chain| self.feed.deadline(chain));
+        let feed = match &self.waking {
+            Some(waking) => Some(waking.until),
+            None => self.chain.as_ref().filter(|_| self.current).and_then(|chain| self.feed.deadline(chain)),
+        };
         let transfer = self.transfer.as_ref().and_then(Transfer::deadline);
         [parent, feed, transfer, self.hosted_until, self.supply.deadline(budget_opens), self.reads.deadline()]
             .into_iter()
             .flatten()
             .chain(self.following.as_ref().and_then(|following| following.pushes.deadline()))
+            .chain(self.following.as_ref().and_then(|following| following.fill.as_ref()?.deadline()))
+            .chain(self.fetches.deadline())
             .min()
     }
 
     pub fn poll(&mut self, ctx: &mut Ctx) {
         self.start_or_stop_following(ctx);
+        self.choose_duty(ctx);
         self.take_a_push(ctx);
+        if self.waking.as_ref().is_some_and(|waking| ctx.passed(waking.until)) {
+            self.on_awake(ctx);
+        }
         self.prepare_to_store(ctx);
         if let Some(transfer) = &mut self.transfer {
             transfer.poll(ctx);
@@ -566,14 +635,17 @@ impl Mirror {
             }
         }
         let chain = self.chain.as_ref().filter(|_| self.current);
-        if let Some(chain) = chain {
-            self.feed.poll(ctx, chain);
+        if let Some(chain) = chain.filter(|_| self.waking.is_none())
+            && self.feed.poll(ctx, chain)
+        {
+            self.lender.on_pushed(ctx.now.instant, &chain.snapshot);
         }
         self.reads.poll(ctx, chain.map(|chain| &chain.snapshot));
         if std::mem::take(&mut self.reads.damaged) {
             self.on_damage(ctx);
         }
         self.poll_following(ctx);
+        self.poll_cache(ctx);
         let (topology, parent) =
             (ctx.topology, self.following.as_ref().map(|following| following.parent.server()));
         self.reads.contents.poll(ctx, || {
@@ -581,6 +653,18 @@ impl Mirror {
             neighbour.into_iter().chain(topology.members(self.epoch_chain.committee())).collect()
         });
         self.supply.poll(ctx);
+    }
+
+    /// A site's keeper is whichever of its followers takes the ring from a member.
+    fn choose_duty(&mut self, ctx: &Ctx) {
+        let parent = self.following.as_ref().map(|following| following.parent.server());
+        self.is_cache = ctx.is_cache();
+        self.is_keeper = self.is_cache
+            && parent.is_some_and(|parent| ctx.topology.is_primary(parent))
+            && ctx.topology.always_follows(ctx.ring);
+        let wish = self.wish(ctx);
+        self.feed.is_fed_slowly = parent.is_some() && wish.pace == Pace::Slow;
+        self.following.iter_mut().for_each(|following| following.parent.wish_for(ctx.now.instant, wish));
     }
 
     fn start_or_stop_following(&mut self, ctx: &mut Ctx) {
@@ -594,6 +678,7 @@ impl Mirror {
             self.following = Some(Following {
                 parent: Parent::new(ctx, &self.epoch_chain),
                 pushes: Pushes::default(),
+                fill: None,
                 cut_off_at: ctx.after(CUT_OFF),
                 checkpoint_at: ctx.after(CHECKPOINT_EVERY + ctx.jitter(CHECKPOINT_EVERY)),
                 updates: 0,
@@ -619,7 +704,8 @@ impl Mirror {
         let Some(following) = &mut self.following else { return };
         // The lag is then our own, and another parent would only send the same blocks again.
         if !following.pushes.is_held_up {
-            following.parent.poll(ctx, &mut self.epoch_chain, self.chain.as_ref().map(Chain::header));
+            let header = following.pushes.received().or(self.chain.as_ref().map(Chain::header));
+            following.parent.poll(ctx, &mut self.epoch_chain, header);
         }
         if let Some(height) = self.reads.take_wanted() {
             following.parent.hurry(ctx, height);
@@ -627,7 +713,8 @@ impl Mirror {
         let Some(chain) = self.chain.as_ref().filter(|_| !self.damaged) else { return };
         self.current |= ctx.passed(following.cut_off_at);
         let is_due = ctx.passed(following.checkpoint_at) || following.updates >= CHECKPOINT_UPDATES;
-        if is_due && following.storing.is_none() {
+        let has_room = ctx.ring == RingId::CATALOG || !ctx.topology.context.disk.is_exhausted();
+        if is_due && has_room && following.storing.is_none() {
             following.storing_updates = std::mem::take(&mut following.updates);
             following.checkpoint_at = ctx.after(CHECKPOINT_EVERY + ctx.jitter(CHECKPOINT_EVERY));
             // The store judges a cached chunk only by a checkpoint that came after it.
@@ -638,6 +725,11 @@ impl Mirror {
             }
         }
     }
+}
+
+/// A secondary that took only headers has none.
+fn has_root(snapshot: &Snapshot) -> bool {
+    snapshot.state.map().pin().node(&snapshot.state.root()).is_ok()
 }
 
 /// The chain that reads are answered from, if the mirror is readable.

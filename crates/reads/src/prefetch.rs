@@ -8,13 +8,17 @@ use keel_execution::{Rules, has_upkeep};
 use keel_machine::{Action, Context, Lookup, Peer, PrefetchClass, Prefetcher, Snapshot, Ticket};
 use keel_proof::content::ChunkId;
 use keel_proof::{Block, RingId};
-use keel_wire::reads::{Purpose, ToMirror, ToReads};
+use keel_wire::reads::{Purpose, ToMirror, ToReads, Wanted};
 
+use crate::cache::lender::Loan;
 use crate::serve::cold::ColdRead;
 
 /// What each large chunk is charged against the prefetcher's memory. About 250 chunks of downloads can then wait.
 /// The rest are read on the machine's own thread.
 const BULK_CHUNK_BYTES: usize = 128 << 10;
+/// The same for the nodes of about one lookup.
+const SMALL_LOAN_BYTES: usize = 24 << 10;
+const SMALL_LOAN_NODES: usize = 16;
 
 #[derive(Default)]
 pub struct Prefetches {
@@ -27,6 +31,9 @@ pub enum Waiting {
     Read(Box<ColdRead>),
     Pushes(RingId),
     Refill(Peer, RingId, ChunkId),
+    Loan(RingId, Loan),
+    /// A step of the fill with this number.
+    Fill(RingId, u64),
 }
 
 impl Prefetches {
@@ -42,6 +49,23 @@ impl Prefetches {
             self.cold_reads.insert(*ticket);
         }
         has_room
+    }
+
+    /// Starts looking for the nodes that a child lacks. Returns whether there was room.
+    pub fn lend(&mut self, ring: RingId, loan: Loan, lookup: Lookup, out: &mut Vec<Action>) -> bool {
+        let (class, bytes) = match &loan.fetch.wanted {
+            Wanted::Nodes(addresses) if addresses.len() > SMALL_LOAN_NODES => {
+                (PrefetchClass::Bulk, BULK_CHUNK_BYTES)
+            }
+            _ => (PrefetchClass::Small, SMALL_LOAN_BYTES),
+        };
+        self.prefetcher.start_in(class, Waiting::Loan(ring, loan), bytes, vec![lookup], out).is_none()
+    }
+
+    /// Starts a step of a fill. Returns whether there was room.
+    pub fn fill(&mut self, ring: RingId, number: u64, step: Lookup, out: &mut Vec<Action>) -> bool {
+        let waiting = Waiting::Fill(ring, number);
+        self.prefetcher.start_in(PrefetchClass::Bulk, waiting, BULK_CHUNK_BYTES, vec![step], out).is_none()
     }
 
     /// Starts reading a chunk for a member's refill. Returns whether there was room.
@@ -79,7 +103,11 @@ impl Prefetches {
         let waiting = Waiting::Message(from, Box::new(message));
         match self.prefetcher.start_in(class, waiting, bytes, lookups, out)? {
             Waiting::Message(from, message) => Some((from, *message)),
-            Waiting::Read(_) | Waiting::Pushes(_) | Waiting::Refill(..) => None,
+            Waiting::Read(_)
+            | Waiting::Pushes(_)
+            | Waiting::Refill(..)
+            | Waiting::Loan(..)
+            | Waiting::Fill(..) => None,
         }
     }
 
@@ -93,7 +121,7 @@ impl Prefetches {
         self.prefetcher.cancel(|work| match work {
             Waiting::Message(from, _) => *from == peer,
             Waiting::Read(read) => Peer::Client(read.reader.link) == peer,
-            Waiting::Pushes(_) | Waiting::Refill(..) => false,
+            Waiting::Pushes(_) | Waiting::Refill(..) | Waiting::Loan(..) | Waiting::Fill(..) => false,
         });
     }
 }

@@ -182,6 +182,16 @@ impl ReadServer {
             Some(Waiting::Pushes(ring)) => {
                 self.mirrors.get_mut(&ring).into_iter().for_each(Mirror::resume_pushes)
             }
+            Some(Waiting::Fill(ring, number)) => {
+                if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, ring, out) {
+                    mirror.on_walked(&mut ctx, number);
+                }
+            }
+            Some(Waiting::Loan(ring, loan)) => {
+                if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, ring, out) {
+                    mirror.on_lent(&mut ctx, loan);
+                }
+            }
             None => {}
         }
     }
@@ -223,9 +233,10 @@ impl ReadServer {
             ToReads::ReadChunk { ring, tag, .. } => (*ring, Some(*tag)),
             // Followers that have lost track of a ring probe every primary, and a recovery may ask every server for
             // a state. Make no mirror for that, since it would be kept for ever.
-            ToReads::Mirror { ring, message: ToMirror::Compare(_) | ToMirror::Pin(_) }
-                if self.mirrors.get(ring).is_none() =>
-            {
+            ToReads::Mirror {
+                ring,
+                message: ToMirror::Compare(_) | ToMirror::Pin(_) | ToMirror::Fetch(_),
+            } if self.mirrors.get(ring).is_none() => {
                 return;
             }
             ToReads::Attested { ring, .. } | ToReads::Mirror { ring, .. } => (*ring, None),
@@ -258,6 +269,7 @@ impl ReadServer {
         };
         let stopping = self.stopping;
         let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, ring, out) else {
+            self.look_for(now, ring, out);
             let unknown = |tag| Message::Reply(tag, Reply::Declined(Declined::NotHere(Vec::new())));
             return out.extend(tag.map(|tag| Action::Send(from, unknown(tag))));
         };
@@ -277,6 +289,15 @@ impl ReadServer {
                 mirror.on_message(&mut ctx, from, message)
             }
             _ => {}
+        }
+    }
+
+    /// A ring that we have not heard of may have split off from one that we do not follow. That one's headers would tell.
+    fn look_for(&mut self, now: Now, unknown: RingId, out: &mut Vec<Action>) {
+        if self.topology.role == Role::Secondary && self.mirror_and_ctx(now, unknown.founded(), out).is_some()
+        {
+            let is_related = |mirror: &Mirror| mirror.reached().0.ring().founded() == unknown.founded();
+            self.for_each_mirror(now, out, is_related, Mirror::follow_headers);
         }
     }
 

@@ -202,6 +202,7 @@ impl Config {
         keel_store::Config {
             content_folders: self.content_folders.clone(),
             cache_bytes: self.cache_bytes,
+            node_cache_bytes: self.cache_bytes.max(GIB),
             memory_bytes: self.memory(role).store,
             sync_delay: self.sync_time(),
             memory: Some("/dev/shm".into()),

@@ -120,6 +120,10 @@ impl Checkpointer {
         // would replace it.
         let is_primary = shared.role == Role::Primary;
         let is_lost = |ring, root: &Hash| {
+            // A cache fetches what it lacks, and rule R1 needs its certificate.
+            if !is_primary && ring != RingId::CATALOG {
+                return false;
+            }
             let asked = Instant::now();
             nodes.source(ring).node(root).is_err() && (!is_primary || nodes.check_reads_since(asked).is_ok())
         };

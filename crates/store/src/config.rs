@@ -13,6 +13,8 @@ pub struct Config {
     pub content_folders: Vec<PathBuf>,
     /// The most that evictable content may take, on disk and in memory together.
     pub cache_bytes: u64,
+    /// The most that a secondary keeps on disk of the maps of projects' rings.
+    pub node_cache_bytes: u64,
     /// For caches and write buffers: half for Merkle nodes, a quarter each for content and the index. The list of
     /// the chunks that are cached on disk may take half as much again.
     pub memory_bytes: u64,
@@ -36,6 +38,7 @@ impl Config {
             role,
             content_folders: Vec::new(),
             cache_bytes: 4 << 30,
+            node_cache_bytes: 4 << 30,
             memory_bytes,
             node_grace,
             sync_delay: Duration::ZERO,

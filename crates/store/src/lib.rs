@@ -165,8 +165,8 @@ impl Store {
             threads: Vec::new(),
             _lock,
         };
-        let grace = config.node_grace;
-        let collect = move |shared: &Shared| nodes::collect(&shared.nodes, &collections, grace);
+        let settings = config.clone();
+        let collect = move |shared: &Shared| nodes::collect(&shared.nodes, &collections, &settings);
         store
             .start(checkpointer, log, tally, chunks)
             .and_then(|()| store.spawn("store-collect".into(), collect))

@@ -6,10 +6,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::map::NodeId;
+use keel_proof::map::{Address, NodeId};
 use keel_proof::state::Mark;
 use keel_proof::{Attestation, Blob, Block, Certificate, Delegation, Epoch, Hash, Height, Query, RingId};
-use keel_proof::{EpochChange, Era, Header, ProvenOrder, Time};
+use keel_proof::{EpochChange, Era, Header, ProjectId, ProvenOrder, PublicKey, Time};
 
 use crate::{Lane, Tag};
 
@@ -19,6 +19,10 @@ pub const MOST_HELD_NODES: usize = 32;
 /// A member pushes a ring's blocks to its own site once in this time, unless a reader waits for them. Each certificate that
 /// it sends out costs every follower, and every reader, 2f+1 signature checks.
 pub const PUSH_PACE: Duration = Duration::from_millis(50);
+
+/// A server holds a watcher's read that finds nothing until its clock next shows a multiple of this time. So all such reads
+/// of a ring share one round of attestations.
+pub const WATCH_BEAT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToReads {
@@ -125,13 +129,14 @@ pub struct Span {
 /// A message between two servers that hold one ring's state. Neither trusts the other.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToMirror {
-    /// Asks the receiver to push its new blocks to the sender for a while longer. `held` is the sender's height. With
+    /// Asks the receiver to push its new headers to the sender for a while longer. `held` is the sender's height. With
     /// `mend`, the blocks that were sent past that height did not arrive. With `idle`, the ring is saving nothing, and
     /// the sender will not ask again for several seconds.
     Follow {
         held: Option<Height>,
         mend: bool,
         idle: bool,
+        wish: Wish,
     },
     Push(Push),
     /// Asks for `Compared`, with the epoch changes from this epoch on.
@@ -157,6 +162,55 @@ pub enum ToMirror {
     Hurry(Height),
     /// From a parent that is about to stop, so that the child finds another parent.
     Farewell,
+    /// From a child that lacks nodes of a state.
+    Fetch(Box<Fetch>),
+    /// The answer to the `Fetch` with this number: as many of the nodes as the sender could get.
+    Fetched {
+        number: u64,
+        purpose: Purpose,
+        nodes: Vec<Blob>,
+    },
+}
+
+/// What a child wants to be pushed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wish {
+    pub share: Share,
+    pub pace: Pace,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Share {
+    Headers,
+    Blocks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Pace {
+    /// Nobody reads the ring there, so saves may be saved up.
+    Slow,
+    Prompt,
+}
+
+impl Wish {
+    pub const EVERYTHING: Self = Self { share: Share::Blocks, pace: Pace::Prompt };
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fetch {
+    pub number: u64,
+    pub purpose: Purpose,
+    /// The root of the child's state.
+    pub root: Hash,
+    pub wanted: Wanted,
+}
+
+/// Which nodes a child lacks. It names a reader's whole lookup, so that one round trip brings every level.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Wanted {
+    ForRead(Box<Read>),
+    ForRight(ProjectId, PublicKey),
+    Nodes(Vec<Address>),
 }
 
 /// Certified blocks, from a parent to its child.
@@ -177,12 +231,13 @@ pub struct Tip {
     pub certificate: Certificate,
 }
 
-/// Why chunks are asked for, which decides how urgently they are sent.
+/// Why chunks or nodes are asked for, which decides how urgently they are sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Purpose {
     /// A reader is waiting.
     Read,
-    /// A reader is waiting for part of a large file, and may have many more chunks on their way.
+    /// A reader is waiting for part of a large file, and may have many more chunks on their way. Or a cache is being
+    /// filled.
     Stream,
 }
 
@@ -207,6 +262,7 @@ impl ToReads {
             {
                 Lane::Batches
             }
+            Self::Mirror { message: ToMirror::Fetched { purpose: Purpose::Stream, .. }, .. } => Lane::Bulk,
             Self::Mirror { message: ToMirror::Nodes { .. } | ToMirror::Chunks(..), .. } => Lane::Bulk,
             Self::Mirror { .. } => Lane::Batches,
         }

@@ -10,7 +10,9 @@ use crate::colluders::Colluders;
 use crate::ring::{HOME, Moment, Ring, START};
 
 fn query(ring: &Ring, prefix: &str, from: &str, since: Option<Position>) -> Query {
-    Query::Feed(FeedQuery { prefix: ring.key(prefix), from: from.into(), until: None, since }.into())
+    Query::Feed(
+        FeedQuery { prefix: ring.key(prefix), from: from.into(), until: None, since, may_wait: false }.into(),
+    )
 }
 
 /// The verified page, and the size of its proof.

@@ -60,7 +60,7 @@ impl Ring {
     }
 
     fn changes_since(&self, since: Option<Position>) -> (Vec<(String, u64)>, Position) {
-        let query = FeedQuery { prefix: file(""), from: String::new(), until: None, since };
+        let query = FeedQuery { prefix: file(""), from: String::new(), until: None, since, may_wait: false };
         let Found::Feed(page) = self.look_up(Query::Feed(query.into())) else { panic!() };
         assert_eq!(page.next, None);
         let files = page.files.iter().map(|(path, version)| (path.clone(), version.number.0));

@@ -6,7 +6,7 @@ use keel_proof::content::CHUNK_BYTES;
 use keel_proof::{Epoch, Op, Query, RingId};
 use keel_wire::chunks::{Step, ToChunks, Transfer};
 use keel_wire::consensus::{ToConsensus, ToMember};
-use keel_wire::reads::{ToMirror, ToReads};
+use keel_wire::reads::{ToMirror, ToReads, Wanted};
 use keel_wire::{FRAME_BYTES, Message};
 
 use self::Sender::*;
@@ -23,6 +23,9 @@ const LARGE: usize = FRAME_BYTES;
 const A_BATCH_SIGNATURE: Duration = Duration::from_micros(20);
 /// The cost of sending back a certificate and an epoch chain.
 const A_CERTIFICATE: Duration = Duration::from_micros(40);
+
+/// The cost of finding one node of a map, and sending it.
+const A_NODE: Duration = Duration::from_micros(4);
 
 /// The cost of one more request in a block, which every member executes.
 const A_SAVE: Duration = Duration::from_micros(200);
@@ -197,6 +200,12 @@ fn to_mirror(follower: Sender, message: &ToMirror) -> Row {
         ToMirror::Pinned(_) => from(Server, LARGE).answers(Pin),
         ToMirror::FetchNodes { .. } => from(Server, SMALL).asks(Nodes),
         ToMirror::Nodes { .. } => from(Server, LARGE).answers(Nodes),
+        ToMirror::Fetch(fetch) => from(Secondary, SMALL).asks(Nodes).causes(match &fetch.wanted {
+            Wanted::ForRead(read) => A_CERTIFICATE + to_reads(&ToReads::Read(read.clone())).deferred_work,
+            Wanted::ForRight(..) => A_CERTIFICATE,
+            Wanted::Nodes(addresses) => A_CERTIFICATE + A_NODE * addresses.len() as u32,
+        }),
+        ToMirror::Fetched { .. } => from(Server, LARGE).answers(Nodes),
         ToMirror::FetchChunks(..) => from(Server, SMALL).asks(Chunks),
         ToMirror::Chunks(..) => from(Server, LARGE).answers(Chunks),
     }

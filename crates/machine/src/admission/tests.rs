@@ -111,7 +111,12 @@ impl Admission {
 
 #[test]
 fn what_a_role_never_sends_is_an_offence() {
-    let follow = ToMirror::Follow { held: Some(Height(0)), mend: false, idle: false };
+    let follow = ToMirror::Follow {
+        held: Some(Height(0)),
+        mend: false,
+        idle: false,
+        wish: keel_wire::reads::Wish::EVERYTHING,
+    };
     let follow = |ring| Message::Reads(ToReads::Mirror { ring, message: follow.clone() });
     let client = Peer::Client(link(0));
     for (message, allowed) in [

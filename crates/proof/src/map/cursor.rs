@@ -222,6 +222,10 @@ impl Cursor {
     fn enter_child(&mut self, fetch: &mut impl Fetch) -> Result<(), MissingNode> {
         let (branch, index) = self.path.last().expect("the path ends in a branch");
         let child = fetch.fetch(&branch.link(*index).expect("a branch holds hashes"))?;
+        // A cache reads maps that nobody has checked. A scan of empty leaves, each under many parents, would never end.
+        if child.len() == 0 || child.level() != branch.level() - 1 {
+            return Err(MissingNode(child.hash()));
+        }
         self.path.push((child, 0));
         Ok(())
     }

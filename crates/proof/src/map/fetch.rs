@@ -69,12 +69,12 @@ impl Fetch for Replay<'_> {
 }
 
 /// Takes nodes from a cache, and keeps a list of them.
-pub(crate) struct Trail<C> {
+pub(crate) struct Cached<C> {
     pub(crate) cache: C,
     pub(crate) visited: Vec<Arc<Node>>,
 }
 
-impl<C: Fn(&Hash) -> Option<Arc<Node>>> Fetch for Trail<C> {
+impl<C: Fn(&Hash) -> Option<Arc<Node>>> Fetch for Cached<C> {
     fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode> {
         let node = (self.cache)(&link.hash).ok_or(MissingNode(link.hash))?;
         self.visited.push(Arc::clone(&node));

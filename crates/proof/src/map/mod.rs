@@ -18,6 +18,7 @@ mod place;
 mod source;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod unhashed;
 
 use std::sync::Arc;
@@ -28,11 +29,12 @@ use crate::Hash;
 
 pub(crate) use cursor::{Cursor, Reader};
 pub(crate) use editor::Editor;
-pub(crate) use fetch::{Fetch, Recorder, Replay, Scrubbing, Trail};
+pub(crate) use fetch::{Cached, Fetch, Recorder, Replay, Scrubbing};
 pub use flush::each_hash;
 pub use node::{Node, NodeId};
 pub use place::Place;
 pub use source::{MemoryNodes, MissingNode, NodeSource};
+pub use trail::{Address, Trail, each_held_hash};
 
 /// The most entries in a node.
 const FANOUT: usize = 16;

@@ -79,6 +79,11 @@ impl Node {
         (0..self.len()).filter_map(|index| self.child_hash(index))
     }
 
+    /// The children that have changed since the map's last flush.
+    pub fn unflushed_children(&self) -> Vec<Arc<Self>> {
+        self.held().iter().flatten().filter(|child| !child.is_flushed()).cloned().collect()
+    }
+
     /// Records that the map's source now has this node and everything below it. The node drops its pointers to its
     /// children, in every map that shares it.
     pub fn mark_flushed(&self) {

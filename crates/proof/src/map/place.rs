@@ -49,6 +49,19 @@ impl Place {
         self.section.is_some() && self.level.is_none()
     }
 
+    pub(super) fn is_in_a_section(&self) -> bool {
+        self.section.is_some()
+    }
+
+    /// Whether all that may be here comes before this key of this section.
+    pub(super) fn ends_before(&self, section: &[u8], key: &[u8]) -> bool {
+        match self.section.as_deref() {
+            None => self.past.as_deref().is_some_and(|past| past <= section),
+            Some(name) if name == section => self.past.as_deref().is_some_and(|past| past <= key),
+            Some(name) => name < section,
+        }
+    }
+
     fn fits(&self, node: &Node) -> bool {
         let is_leaf = node.level() == 0;
         // A branch's first key is ignored.

@@ -65,6 +65,37 @@ impl State {
         Ok((contents, rest))
     }
 
+    /// As [`Self::contents`], for the versions whose nodes are held. Its bookmarks are of no use to any other walk.
+    pub fn held_contents(
+        &self,
+        range: &KeyRange,
+        from: &Bookmark,
+        limit: usize,
+    ) -> (Contents, Option<Bookmark>) {
+        let (mut contents, mut steps) = (Vec::new(), 0);
+        for leaf in self.0.held_leaves(&from.section, &from.key).filter(|leaf| leaf.len() > 0) {
+            if steps >= limit.max(1) {
+                return (
+                    contents,
+                    Some(Bookmark { section: leaf.section().to_vec(), key: leaf.key(0).to_vec() }),
+                );
+            }
+            steps += leaf.len();
+            let Some(project) = versions_of(leaf.section()).filter(|it| range.meets(*it)) else { continue };
+            let [first, end] = Self::bounds(range, project, leaf.section());
+            for index in 0..leaf.len() {
+                let key = leaf.key(index);
+                if first.as_deref().is_none_or(|first| first <= key)
+                    && end.as_deref().is_none_or(|end| key < end)
+                    && let Ok(Version { content: Some(content), .. }) = borsh::from_slice(leaf.value(index))
+                {
+                    contents.push((project, content));
+                }
+            }
+        }
+        (contents, None)
+    }
+
     /// As [`Self::contents`], but each version with its file. Staged versions and the parts of uploads are left out.
     pub fn versions(
         &self,

@@ -27,6 +27,8 @@ pub struct FeedQuery {
     pub until: Option<String>,
     /// `None` asks for every file.
     pub since: Option<Position>,
+    /// Whether a server may hold a fresh read for a while, if it has [nothing new](FeedPage::is_empty_for).
+    pub may_wait: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,6 +82,13 @@ impl FeedPage {
     /// The position of the state that the page was read from.
     pub fn position(&self, header: &Header) -> Position {
         Position { height: header.height, mark: Mark::of(header), serial: self.serial }
+    }
+
+    /// Whether the page shows that nothing has changed in all the paths that were asked about.
+    pub fn is_empty_for(&self, header: &Header, query: &FeedQuery) -> bool {
+        self.files.is_empty()
+            && (self.next.is_none() || self.next == query.until)
+            && query.since.is_some_and(|since| self.goes_on_from(header, since))
     }
 
     /// ⚠ Whether that state descends from the one that was asked about. If not, the page means nothing.

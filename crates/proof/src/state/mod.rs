@@ -40,7 +40,7 @@ use std::sync::Arc;
 
 use crate::catalog::{LAYOUT, Record};
 use crate::device::person_acting;
-use crate::map::{Link, Map, MissingNode, Node, NodeId, NodeSource, Reader, Replay, Trail};
+use crate::map::{Cached, Link, Map, MissingNode, Node, NodeId, NodeSource, Reader, Replay};
 use crate::{Found, Hash, Header, Invalid, Key, KeyRange, Outcome, ProjectId, Proof, PublicKey, Query};
 use crate::{Listed, RequestKey, Right, RingId, Version};
 
@@ -180,7 +180,7 @@ pub(crate) fn verify(
 
 /// The nodes that a query for one version visits under `root`, up to the first that `cache` lacks.
 pub fn path_among(root: Hash, query: &Query, cache: impl Fn(&Hash) -> Option<Arc<Node>>) -> Vec<Arc<Node>> {
-    let mut reader = Reader::new(Link::stored(root), Trail { cache, visited: Vec::with_capacity(12) });
+    let mut reader = Reader::new(Link::stored(root), Cached { cache, visited: Vec::with_capacity(12) });
     match query {
         Query::Latest(key) => _ = lookup::latest(&mut reader, key),
         Query::Version(key, number) => _ = lookup::version(&mut reader, key, *number),

@@ -170,11 +170,17 @@ proptest! {
             walked.extend(contents);
             from = next;
         }
+        let (mut held, mut from) = (Vec::new(), Some(Bookmark::default()));
+        while let Some(bookmark) = from {
+            let (contents, next) = ring.state.held_contents(&committee(1).range, &bookmark, limit);
+            held.extend(contents);
+            from = next;
+        }
         let mut in_nodes: Vec<_> = ring.state.map().unflushed().iter().flat_map(|node| contents_of(node)).collect();
         let own = ring.files.values().flatten().filter_map(|version| Some((PROJECT, version.content?)));
         let mut expected: Vec<_> = own.chain([(OTHER, version(1, true).content.unwrap())]).collect();
-        [&mut walked, &mut in_nodes, &mut expected].into_iter().for_each(|contents| contents.sort());
-        prop_assert_eq!((&walked, &in_nodes), (&expected, &expected));
+        [&mut walked, &mut held, &mut in_nodes, &mut expected].into_iter().for_each(|contents| contents.sort());
+        prop_assert_eq!((&walked, &held, &in_nodes), (&expected, &expected, &expected));
     }
 }
 

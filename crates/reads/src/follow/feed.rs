@@ -5,16 +5,16 @@
 //! cannot starve it by taking every slot.
 //!
 //! A member paces its pushes, and a child whose reader waits for one may ask for it to be hurried. A secondary passes
-//! on at once what it is pushed.
+//! on at once what it is pushed. For a child with no readers, saves that follow each other are saved up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::{Height, Position, Role, ServerId};
-use keel_wire::reads::{PUSH_PACE, ToMirror};
+use keel_wire::reads::{PUSH_PACE, Pace, Share, ToMirror, Wish};
 
-use super::parent::IDLE_TICK;
+use super::parent::{IDLE_TICK, SLOW_PACE};
 use crate::budget::TO_SECONDARIES;
 use crate::chain::Chain;
 use crate::ctx::Ctx;
@@ -39,6 +39,8 @@ const OVERDRAFT: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Feed {
     children: BTreeMap<ServerId, Child>,
+    /// Whether our own parent saves up its pushes. To do so again would double the lag.
+    pub is_fed_slowly: bool,
 }
 
 struct Child {
@@ -57,20 +59,35 @@ struct Child {
     slot_until: Option<Instant>,
     /// The earliest time for the next push that is not hurried.
     rests_until: Instant,
+    wish: Wish,
+    /// The same for a child at the slow pace, unless the push has more than saves.
+    saves_up_until: Instant,
+    /// The ring's count of updates at the last push.
+    updates: u64,
 }
 
 impl Feed {
     /// Adds a child, or renews its slot. With `resync`, or if pushes were lost, pushes start again from `held`.
-    pub fn on_follow(&mut self, ctx: &Ctx, from: ServerId, held: Option<Height>, resync: bool, idle: bool) {
+    pub fn on_follow(
+        &mut self,
+        ctx: &Ctx,
+        from: ServerId,
+        held: Option<Height>,
+        resync: bool,
+        idle: bool,
+        wish: Wish,
+    ) {
         self.expire(ctx);
         let known = self.children.remove(&from);
         let has_slot =
             known.as_ref().is_some_and(|child| child.slot_until.is_some()) || self.has_free_slot(ctx, from);
         let slot_until = has_slot.then(|| ctx.after(if idle { IDLE_TICK + LEASE } else { LEASE }));
-        let rests_until = known.as_ref().map_or(ctx.now.instant, |child| child.rests_until);
+        // A reader waits for the first push at the prompt pace.
+        let rests = known.as_ref().filter(|child| child.wish.pace >= wish.pace);
+        let rests_until = rests.map_or(ctx.now.instant, |child| child.rests_until);
         let child = match known {
             Some(child) if !resync && held >= child.expected => {
-                Child { sent: child.sent.max(held), expected: child.sent, slot_until, ..child }
+                Child { sent: child.sent.max(held), expected: child.sent, slot_until, wish, ..child }
             }
             _ => Child {
                 sent: held,
@@ -80,6 +97,9 @@ impl Feed {
                 wanted: None,
                 slot_until,
                 rests_until,
+                wish,
+                saves_up_until: ctx.now.instant,
+                updates: u64::MAX,
             },
         };
         if has_slot || self.children.len() < SLOTS + GUESTS {
@@ -120,34 +140,49 @@ impl Feed {
         self.children.values().filter_map(|child| child.due(chain)).min()
     }
 
-    pub fn poll(&mut self, ctx: &mut Ctx, chain: &Chain) {
+    /// Returns whether anything was pushed.
+    pub fn poll(&mut self, ctx: &mut Ctx, chain: &Chain) -> bool {
         self.expire(ctx);
         // Children that are up to date come first. Children at the same height share one encoded push.
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (server, child) in &mut self.children {
             if child.due(chain).is_some_and(|due| ctx.passed(due)) {
-                groups.entry((child.owed, child.sent)).or_default().push(*server);
+                groups.entry((child.owed, child.wish.share, child.sent)).or_default().push(*server);
                 child.rests_until = end_of_rest(ctx, *server, child.owed);
             }
         }
-        for ((owed, sent), servers) in groups {
-            if !owed || ctx.shared.budget.is_open(ctx.after(OVERDRAFT)) {
-                self.push(ctx, chain, sent, servers, owed);
+        let has_pushed = !groups.is_empty();
+        for ((owed, share, sent), servers) in groups {
+            if !owed || share == Share::Headers || ctx.shared.budget.is_open(ctx.after(OVERDRAFT)) {
+                self.push(ctx, chain, (share, sent), servers, owed);
             }
         }
+        has_pushed
     }
 
-    fn push(&mut self, ctx: &mut Ctx, chain: &Chain, sent: Option<Height>, to: Vec<ServerId>, owed: bool) {
-        let (push, bytes) = chain.push_after(sent);
+    fn push(
+        &mut self,
+        ctx: &mut Ctx,
+        chain: &Chain,
+        (share, sent): (Share, Option<Height>),
+        to: Vec<ServerId>,
+        owed: bool,
+    ) {
+        let (push, bytes) = chain.push_after(sent.filter(|_| share == Share::Blocks));
         if owed {
             ctx.shared.budget.spend(ctx.now.instant, (bytes * to.len()) as u64, TO_SECONDARIES);
         }
         for server in &to {
             match self.children.get_mut(server) {
-                // A child that holds no state must copy one first, and asks again afterwards.
+                // A child that holds no state must get one first, and asks again afterwards.
                 Some(child) if child.slot_until.is_some() && sent.is_some() => {
                     child.sent = sent.max(Some(push.tip.certificate.header.height));
                     (child.pushed, child.owed) = (chain.snapshot.certificate.position(), push.more);
+                    if std::mem::replace(&mut child.updates, chain.header().updates) < chain.header().updates
+                        && !self.is_fed_slowly
+                    {
+                        child.saves_up_until = ctx.next_beat(SLOW_PACE);
+                    }
                     child.wanted.take_if(|wanted| Some(*wanted) <= child.sent);
                 }
                 _ => drop(self.children.remove(server)),
@@ -163,7 +198,9 @@ impl Child {
         if !self.owed && self.wanted.is_some_and(|wanted| wanted <= chain.header().height) {
             return Some(Instant::default());
         }
-        (self.owed || self.pushed != chain.snapshot.certificate.position()).then_some(self.rests_until)
+        let saves_up = self.wish.pace == Pace::Slow && !self.owed && self.sent >= Some(chain.last_weighty());
+        let rests_until = if saves_up { self.rests_until.max(self.saves_up_until) } else { self.rests_until };
+        (self.owed || self.pushed != chain.snapshot.certificate.position()).then_some(rests_until)
     }
 }
 

@@ -11,13 +11,12 @@
 //! hiding much, so we renew and probe less often.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::flow::BanList;
 use keel_machine::{IDLE_BLOCK_INTERVAL, Instant, RareEvent, Snapshot, idle_block_interval};
-use keel_proof::{Block, Epoch, EpochChain, Header, Height, ServerId};
-use keel_wire::reads::{Tip, ToMirror};
+use keel_proof::{Epoch, EpochChain, Header, Height, ServerId};
+use keel_wire::reads::{Pace, Tip, ToMirror, Wish};
 
 use super::discovery::{Discovery, SUSPECT_AGE};
 use crate::chain::{progress, skips_epochs, take_page, verify_tip};
@@ -27,6 +26,8 @@ use crate::ctx::Ctx;
 const TICK: Duration = Duration::from_millis(500);
 /// The same interval while the ring is idle.
 pub const IDLE_TICK: Duration = Duration::from_secs(8);
+/// How long a parent may save up pushes for a child with no readers.
+pub const SLOW_PACE: Duration = Duration::from_millis(500);
 const PROBE_PEERS: usize = 3;
 /// How far a parent may lag. If the new parent would be a member, up to half as much again is added at random.
 const LAG: Duration = Duration::from_millis(400);
@@ -42,6 +43,10 @@ const RESYNC_REST: Duration = Duration::from_millis(100);
 /// This many gaps in a row are the parent's fault. A link loses pushes only when it breaks, which shows as two gaps
 /// at most.
 const GAPS: u32 = 4;
+/// A parent that fails this many fetches in a row is left. An honest one fails when it has just dropped a state.
+const FAILED_FETCHES: u32 = 3;
+/// For this long after a skip, and a round trip, pushes may still come that answer earlier requests.
+const SETTLING: Duration = Duration::from_millis(500);
 
 /// We do not probe during a state transfer, so a faulty parent could stall us with one transfer after another. It
 /// may therefore not cause a second transfer within this time.
@@ -72,6 +77,10 @@ pub struct Parent {
     calm_at: Instant,
     probation_ends: Instant,
     gaps: u32,
+    failed_fetches: u32,
+    /// What the parent was last asked for.
+    wish: Wish,
+    settles_at: Instant,
     tick: Instant,
     ticks: usize,
     /// Until `idle_until`, the last push shows that the ring is idle. While it is, our slot needs no renewal before
@@ -115,6 +124,9 @@ impl Parent {
             calm_at: ctx.now.instant,
             probation_ends: Instant::default(),
             gaps: 0,
+            failed_fetches: 0,
+            wish: Wish::EVERYTHING,
+            settles_at: Instant::default(),
             resync: true,
             resync_rests_until: ctx.now.instant,
             copy_rests_until: ctx.now.instant,
@@ -138,17 +150,50 @@ impl Parent {
         self.resync = true;
     }
 
-    /// The parent pushed these valid blocks, which end in `snapshot`. Notes whether they show an idle ring.
-    pub fn on_blocks(&mut self, ctx: &Ctx, blocks: &[Arc<Block>], snapshot: &Snapshot) {
-        self.pause = idle_block_interval(&snapshot.certificate.header, &snapshot.state) - IDLE_BLOCK_INTERVAL;
-        let is_idle =
-            blocks.iter().all(|block| block.batch.entries.is_empty()) && self.server == self.candidates[0];
-        self.idle_until = match blocks.last() {
-            Some(last) if is_idle => {
-                ctx.after((SUSPECT_AGE + self.pause).saturating_sub(ctx.now.time.since(last.header.time)))
-            }
-            _ => ctx.now.instant,
+    pub fn wish(&self) -> Wish {
+        self.wish
+    }
+
+    /// Asks at once for anything more than before.
+    pub fn wish_for(&mut self, now: Instant, wish: Wish) {
+        if wish.share > self.wish.share || wish.pace > self.wish.pace {
+            (self.resync, self.resync_rests_until) = (true, now);
+        }
+        self.wish = wish;
+    }
+
+    /// The parent pushed this valid header. With `is_idle`, nothing was saved since the last.
+    pub fn on_header(&mut self, ctx: &Ctx, snapshot: &Snapshot, is_idle: bool) {
+        let header = &snapshot.certificate.header;
+        self.pause = idle_block_interval(header, &snapshot.state) - IDLE_BLOCK_INTERVAL;
+        self.idle_until = if is_idle && self.server == self.candidates[0] {
+            ctx.after((SUSPECT_AGE + self.pause).saturating_sub(ctx.now.time.since(header.time)))
+        } else {
+            ctx.now.instant
         };
+    }
+
+    pub fn on_fetched(&mut self, ctx: &mut Ctx, has_helped: bool) {
+        self.failed_fetches = if has_helped { 0 } else { self.failed_fetches + 1 };
+        if self.failed_fetches >= FAILED_FETCHES {
+            self.leave(ctx, Offence::Slow);
+        }
+    }
+
+    /// We have taken a header without its blocks. Pushes resume from there.
+    pub fn on_skipped(&mut self, ctx: &Ctx) {
+        self.on_copied(ctx);
+        self.resync_rests_until = ctx.now.instant;
+        self.settles_at = ctx.after(SETTLING + ctx.topology.round_trip(self.server));
+    }
+
+    pub fn is_settling(&self, ctx: &Ctx) -> bool {
+        !ctx.passed(self.settles_at)
+    }
+
+    /// The further lag that we have asked for.
+    fn leeway(&self) -> Duration {
+        if self.wish.pace == Pace::Slow { SLOW_PACE } else { Duration::ZERO }
     }
 
     fn next_tick(&self) -> Instant {
@@ -231,6 +276,7 @@ impl Parent {
     fn adopt(&mut self, server: ServerId) {
         (self.server, self.resync, self.copy_rests_until) = (server, true, Instant::default());
         (self.probation_ends, self.idle_until, self.gaps) = (Instant::default(), Instant::default(), 0);
+        (self.failed_fetches, self.settles_at) = (0, Instant::default());
         self.ahead.clear();
     }
 
@@ -278,9 +324,9 @@ impl Parent {
             if resync {
                 self.resync_rests_until = ctx.after(RESYNC_REST + ctx.topology.round_trip(self.server));
             }
-            let idle = !ctx.passed(self.idle_until);
+            let idle = !resync && !ctx.passed(self.idle_until);
             self.idle_tick = if idle { ctx.after(IDLE_TICK) } else { ctx.now.instant };
-            ctx.send(self.server, ToMirror::Follow { held, mend: resync, idle });
+            ctx.send(self.server, ToMirror::Follow { held, mend: resync, idle, wish: self.wish });
         }
     }
 
@@ -317,7 +363,7 @@ impl Parent {
             |server| self.candidates.iter().position(|candidate| *candidate == server).unwrap_or(usize::MAX);
         // The tip is not verified here. If this peer then pushes nothing, its next ban is four times as long.
         let keeps_up = header.is_none_or(|header| {
-            header.time.since(shown.time) < HABITUAL_LAG + ctx.topology.round_trip(from) / 2
+            header.time.since(shown.time) < HABITUAL_LAG + self.leeway() + ctx.topology.round_trip(from) / 2
         });
         if rank(from) < rank(self.server) && keeps_up && !self.shuns(ctx, from) {
             self.adopt(from);
@@ -337,7 +383,11 @@ impl Parent {
         };
         let jitter =
             if ctx.topology.is_primary(peer) { ctx.jitter(lag.min(LAG) / 2) } else { Duration::ZERO };
-        PeerTip { tip, slightly_late: ctx.after(slight), due: ctx.after(lag + jitter) }
+        PeerTip {
+            tip,
+            slightly_late: ctx.after(slight + self.leeway()),
+            due: ctx.after(lag + jitter + self.leeway()),
+        }
     }
 
     /// Leaves the parent if it has failed to match a probed peer's tip in time, and that tip is valid.

@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
-use keel_proof::{Header, Key, Op, Query, Request, RingId};
+use keel_proof::{Header, Key, Query, Request, RingId};
 use keel_wire::reads::{Push, Read};
 
 use super::Mirror;
+use crate::chain::is_plain;
 use crate::ctx::Ctx;
 
 /// Pushes are gathered for at most this long. A parent takes them for lost if we lack them after twice as long.
@@ -20,6 +21,7 @@ impl Mirror {
     pub(super) fn may_gather(&self, ctx: &Ctx) -> bool {
         ctx.shared.has_tick
             && self.current
+            && self.waking.is_none()
             && ctx.ring != RingId::CATALOG
             && !self.feed.has_children()
             && !self.reads.awaits_a_header()
@@ -41,8 +43,7 @@ impl Mirror {
     }
 }
 
-/// Whether the push claims to go on from this header, with nothing but saves and deletes. Those change one file each, and
-/// nobody's right.
+/// Whether the push claims to go on from this header, with [plain](is_plain) blocks.
 pub(super) fn is_plain_after(push: &Push, ours: &Header) -> bool {
     let theirs = &push.tip.certificate.header;
     !push.more
@@ -53,7 +54,7 @@ pub(super) fn is_plain_after(push: &Push, ours: &Header) -> bool {
             .first()
             .is_some_and(|first| first.header.height.0.checked_sub(1) == Some(ours.height.0))
         && push.blocks.last().is_some_and(|last| last.header == *theirs)
-        && requests(push).all(|request| matches!(request.op.unordered(), Op::Save { .. } | Op::Delete { .. }))
+        && push.blocks.iter().all(|block| is_plain(block))
 }
 
 /// Whether a read needs a plain push, which follows `ours`.

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 use keel_machine::{Lookup, Snapshot};
-use keel_proof::{Directory, Freshness};
+use keel_proof::{Directory, Epoch, Freshness};
 
 use super::lookup::{LookedUp, look_up};
 use super::reader::Reader;
@@ -11,6 +11,8 @@ use super::reader::Reader;
 pub struct ColdRead {
     pub reader: Reader,
     pub freshness: Option<Freshness>,
+    /// The epoch that the searched state had reached.
+    pub epoch: Epoch,
     result: Arc<Mutex<Option<LookedUp>>>,
 }
 
@@ -23,7 +25,7 @@ impl ColdRead {
         freshness: Option<Freshness>,
     ) -> (Self, Lookup) {
         let (directory, snapshot, read) = (Arc::clone(directory), snapshot.clone(), reader.read.clone());
-        let cold_read = Self { reader, freshness, result: Arc::default() };
+        let cold_read = Self { reader, freshness, epoch: snapshot.epoch(), result: Arc::default() };
         let result = Arc::clone(&cold_read.result);
         let lookup = Lookup::new(move |disk| {
             let looked_up = look_up(&directory, (&snapshot, None), &read, |chunk| disk.chunk(chunk));

@@ -4,7 +4,7 @@ use keel_machine::Snapshot;
 use keel_machine::admission::KnownUser;
 use keel_proof::content::{ChunkId, Slice};
 use keel_proof::map::MissingNode;
-use keel_proof::state::Mark;
+use keel_proof::state::{Mark, State};
 use keel_proof::{
     Answer, Blob, Certificate, Directory, Epoch, Found, Freshness, ProjectId, Proof, PublicKey, Query,
 };
@@ -142,8 +142,20 @@ pub fn is_enrolled(catalog: &Snapshot, user: &PublicKey) -> Result<bool, Missing
     catalog.state.is_writer(ProjectId::CATALOG, user)
 }
 
+/// The user as admission knows her, if she may read the project.
+pub fn look_up_right(
+    state: &State,
+    project: ProjectId,
+    user: PublicKey,
+) -> Result<Option<KnownUser>, MissingNode> {
+    match state.right(project, &user)? {
+        Some(_) => KnownUser::in_project(state, project, user).map(Some),
+        None => Ok(None),
+    }
+}
+
 /// The answer to `user`, if she may not read the project.
-pub fn denial(
+fn denial(
     snapshot: &Snapshot,
     epoch: Epoch,
     marks: &[Mark],
@@ -157,7 +169,7 @@ pub fn denial(
 }
 
 /// ⚠ An answer that shows a header and its past. The proof that a key has no right would be a leaf of keys that have one.
-fn without_a_lookup(snapshot: &Snapshot, epoch: Epoch, marks: &[Mark]) -> Result<Answer, MissingNode> {
+pub fn without_a_lookup(snapshot: &Snapshot, epoch: Epoch, marks: &[Mark]) -> Result<Answer, MissingNode> {
     complete(snapshot, epoch, marks, Proof::default())
 }
 

@@ -7,10 +7,12 @@ pub mod answers;
 pub mod cold;
 mod content;
 mod fresh;
-mod lookup;
+pub mod lookup;
+mod misses;
 mod reader;
 mod recent;
 mod reserve;
+mod watchers;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -32,15 +34,19 @@ use cold::ColdRead;
 use content::{Contents, Delivery};
 use fresh::Rounds;
 pub use lookup::is_enrolled;
-use lookup::{Bytes, LookedUp, Proved, denial, look_up};
+use lookup::{Bytes, LookedUp, Proved, look_up, look_up_right, without_a_lookup};
+pub use misses::Miss;
 use reader::Reader;
 use recent::{RecentHeaders, name_of};
 use reserve::Reserve;
+use watchers::Watchers;
 
 /// How long a read waits for a header that is new enough, and how many reads may wait for a header or a round,
 /// besides those in the [`Reserve`].
 const HOLD: Duration = Duration::from_millis(500);
 const WAITING: usize = 16_384;
+/// How many watchers' reads are held besides. Any more are answered at once.
+const WATCHERS: usize = WAITING / 2;
 /// If our header is older than this, we are far behind, and a read that needs a newer header is declined at once.
 const HOLD_AGE: Duration = Duration::from_secs(2);
 /// How many reads of all rings may wait for the device, besides those in a [`Reserve`].
@@ -54,12 +60,15 @@ pub struct Reads {
     advanced: bool,
     recent: RecentHeaders,
     reserve: Reserve,
+    watchers: Watchers,
     /// The lowest height that a newly held read waits for.
     wanted: Option<Height>,
     pub rounds: Rounds,
     pub contents: Contents,
     /// Whether a lookup met a node that our disk has lost.
     pub damaged: bool,
+    /// The reads whose nodes are yet to be asked for.
+    pub misses: Vec<Miss>,
 }
 
 /// A client's request for part of a chunk.
@@ -84,10 +93,12 @@ impl Reads {
             advanced: false,
             recent,
             reserve,
+            watchers: Watchers::default(),
             wanted: None,
             rounds,
             contents: Contents::new(),
             damaged: false,
+            misses: Vec::new(),
         }
     }
 
@@ -97,7 +108,7 @@ impl Reads {
         if let Err(why) = check_delegation(ctx, link, &read.delegation).and_then(|()| check_size(&read)) {
             return ctx.decline(link, read.tag, Declined::Invalid(header.epoch, why.to_string()));
         }
-        let mut reader = Reader { link, read, place: None };
+        let mut reader = Reader { link, read, place: None, fetches: 0, trail: None };
         let fresh = reader.read.nonce.is_some();
         // The floor may be in the other half of a split, so a read that belongs there is redirected at once.
         if !fresh && (accepts(&reader.read, header) || !reader.read.query.within(&header.range)) {
@@ -108,7 +119,11 @@ impl Reads {
             reader.decline(ctx, Declined::Busy);
         } else if fresh {
             self.prefetch(ctx, snapshot, &reader.read);
-            self.rounds.join(reader);
+            if self.watchers.count() >= WATCHERS {
+                self.rounds.join(reader);
+            } else if let Some(reader) = self.watchers.hold(ctx, snapshot, reader) {
+                self.rounds.join(reader);
+            }
         } else if ctx.now.time.since(header.time) < HOLD_AGE {
             self.prefetch(ctx, snapshot, &reader.read);
             let floor = Some(reader.read.floor.height).filter(|floor| *floor > header.height);
@@ -160,19 +175,21 @@ impl Reads {
             return ctx.decline(link, tag, Declined::NotHere(newest.to_vec()));
         }
         let mut to = Recipient { link, tag, account: Account::Strangers, patience: None };
-        match denial(snapshot, Epoch(0), &[], chunk.project, &delegation.user) {
-            Ok(None) => {
-                if chunk.project != ProjectId::CATALOG
-                    && let Ok(user) = KnownUser::in_project(&snapshot.state, chunk.project, delegation.user)
-                {
+        match look_up_right(&snapshot.state, chunk.project, delegation.user) {
+            Ok(Some(user)) => {
+                if chunk.project != ProjectId::CATALOG {
                     ctx.recognise(link, user);
                     to.account = Account::User(user);
                 }
                 let disk = &ctx.topology.context.disk;
                 self.contents.deliver(ctx, chunk, || disk.chunk(&chunk), Delivery { to, span, answer: None });
             }
-            Ok(Some(answer)) => ctx.answer(to, Reply::Denied { answer, freshness: None }),
-            Err(MissingNode(_)) => self.fail(ctx, link, tag),
+            Ok(None) => {
+                let answer =
+                    without_a_lookup(snapshot, Epoch(0), &[]).expect("it needs no node without marks");
+                ctx.answer(to, Reply::Denied { answer, freshness: None });
+            }
+            Err(MissingNode(_)) => self.on_chunk_miss(ctx, snapshot, link, read),
         }
     }
 
@@ -203,7 +220,10 @@ impl Reads {
 
     pub fn deadline(&self) -> Option<Instant> {
         let held = self.held.front().map(|(until, _)| *until);
-        [held, self.rounds.deadline(), self.contents.deadline()].into_iter().flatten().min()
+        [held, self.rounds.deadline(), self.watchers.deadline(), self.contents.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// `snapshot` is `None` while the mirror is not current.
@@ -213,6 +233,7 @@ impl Reads {
             reader.decline(ctx, behind());
         }
         self.recent.expire(ctx.now.instant);
+        self.watchers.poll(ctx, snapshot).into_iter().for_each(|reader| self.rounds.join(reader));
         let Some(snapshot) = snapshot else { return self.rounds.abandon(ctx) };
         if std::mem::take(&mut self.advanced) {
             self.release(ctx, snapshot);
@@ -226,27 +247,36 @@ impl Reads {
         }
     }
 
-    /// Answers at once if all that the answer needs is in memory, and otherwise once another thread has looked it up.
-    fn answer(
-        &mut self,
-        ctx: &mut Ctx,
-        snapshot: &Snapshot,
-        mut reader: Reader,
-        freshness: Option<Freshness>,
-    ) {
-        let (context, read) = (&ctx.topology.context, &reader.read);
-        if !read.query.within(&snapshot.certificate.header.range) {
-            let epoch_changes = snapshot.epoch_chain.page(read.epoch).to_vec();
+    fn answer(&mut self, ctx: &mut Ctx, snapshot: &Snapshot, reader: Reader, freshness: Option<Freshness>) {
+        if !reader.read.query.within(&snapshot.certificate.header.range) {
+            let epoch_changes = snapshot.epoch_chain.page(reader.read.epoch).to_vec();
             return reader.decline(ctx, Declined::NotHere(epoch_changes));
         }
         self.recent.expire(ctx.now.instant);
         self.recent.note(ctx.now.instant, snapshot);
-        let snapshots = (snapshot, self.held_snapshot(snapshot, read));
+        let older = self.held_snapshot(snapshot, &reader.read).cloned();
+        if let Some((reader, freshness)) =
+            self.try_to_answer(ctx, (snapshot, older.as_ref()), reader, freshness)
+        {
+            self.on_miss(ctx, snapshot, reader, freshness);
+        }
+    }
+
+    /// Answers at once if all that the answer needs is in memory, and otherwise once another thread has looked it up. It
+    /// gives the read back if a node is missing.
+    fn try_to_answer(
+        &mut self,
+        ctx: &mut Ctx,
+        snapshots @ (snapshot, _): (&Snapshot, Option<&Snapshot>),
+        mut reader: Reader,
+        freshness: Option<Freshness>,
+    ) -> Option<(Reader, Option<Freshness>)> {
+        let (context, read) = (&ctx.topology.context, &reader.read);
         let is_hot = |id: &ChunkId| self.contents.hot_chunks().any(|hot| hot == *id);
         let chunk = |id: &ChunkId| if is_hot(id) { None } else { context.disk.chunk(id) };
         match context.disk.if_in_memory(|| look_up(&context.directory, snapshots, read, chunk)) {
             Some(Ok(looked_up)) => self.send(ctx, &reader, freshness, looked_up),
-            Some(Err(MissingNode(_))) => self.fail(ctx, reader.link, read.tag),
+            Some(Err(MissingNode(_))) => return Some((reader, freshness)),
             None => {
                 let has_place = ctx.shared.prefetches.cold_reads() < COLD_READS
                     || reader.place.is_some()
@@ -258,6 +288,7 @@ impl Reads {
                 }
             }
         }
+        None
     }
 
     /// The recent snapshot whose header the client holds, if the read may be answered under that header. Clients refuse
@@ -272,6 +303,13 @@ impl Reads {
         if let Some(looked_up) = cold.take() {
             return self.send(ctx, &cold.reader, cold.freshness, looked_up);
         }
+        if ctx.is_cache() {
+            let is_same_epoch = cold.epoch == newest.epoch();
+            return match cold.freshness {
+                Some(_) if !is_same_epoch => cold.reader.decline(ctx, Declined::Behind(None)),
+                freshness => self.on_miss(ctx, newest, cold.reader, freshness),
+            };
+        }
         // Only the newest state shows whether a node is lost, or was merely freed.
         let Reader { link, read, .. } = cold.reader;
         match look_up(&ctx.topology.context.directory, (newest, None), &read, |_| None) {
@@ -282,6 +320,9 @@ impl Reads {
 
     fn send(&mut self, ctx: &mut Ctx, reader: &Reader, freshness: Option<Freshness>, looked_up: LookedUp) {
         let Reader { link, ref read, .. } = *reader;
+        if let Some(trail) = &reader.trail {
+            ctx.store_nodes(trail.take_used());
+        }
         let patience = Some(Duration::from_millis(read.patience_ms.into()));
         let mut to = Recipient { link, tag: read.tag, account: Account::Strangers, patience };
         let (mut proved, user, bytes) = match looked_up {
@@ -325,8 +366,11 @@ fn check_delegation(ctx: &mut Ctx, link: Link, delegation: &Delegation) -> Resul
 }
 
 fn check_size(read: &Read) -> Result<(), Invalid> {
-    let fits = borsh::object_length(&read.query).is_ok_and(|bytes| bytes <= QUERY_BYTES)
+    if fits(read) { Ok(()) } else { Err(Invalid::Malformed("a query is too long")) }
+}
+
+pub fn fits(read: &Read) -> bool {
+    borsh::object_length(&read.query).is_ok_and(|bytes| bytes <= QUERY_BYTES)
         && read.held.nodes.len() <= MOST_HELD_NODES
-        && read.floor.marks.len() <= MOST_MARKS;
-    fits.then_some(()).ok_or(Invalid::Malformed("a query is too long"))
+        && read.floor.marks.len() <= MOST_MARKS
 }

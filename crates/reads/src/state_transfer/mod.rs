@@ -1,5 +1,5 @@
-//! State transfer: copying a certified state from a peer, for a server that is empty or too far behind. A secondary
-//! copies only the map. A member copies all the content too.
+//! State transfer: copying a certified state from a peer, for a server that is empty or too far behind. A follower
+//! of the catalog copies only the map. A member copies all the content too.
 //!
 //! We ask the sources to pin their newest state, pick one of those offers, and fetch the nodes that we lack. The blocks
 //! that the ring certifies meanwhile are replayed afterwards (rule R7). A slow or lying source is dropped, and the verified

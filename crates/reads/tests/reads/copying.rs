@@ -17,7 +17,11 @@ use crate::world::{HOME, RING, World, between_mirrors, ms};
 const MEMBER: ServerId = ServerId(1);
 
 fn with_files() -> World {
-    let mut world = World::new(1);
+    with_files_and(1)
+}
+
+pub fn with_files_and(secondaries_per_site: u32) -> World {
+    let mut world = World::new(secondaries_per_site);
     let entries =
         (0..1000).map(|file| world.saving(&format!("file {file}"), file.to_string().as_bytes())).collect();
     world.certify(entries);
@@ -146,24 +150,6 @@ fn a_copy_leaves_a_source_that_is_always_just_in_time() {
     // The source is timed by three answers, and the first round would need a fourth.
     let took = world.now().time.since(began);
     assert!(took < ms(4 * 1900), "the copy took {took:?}");
-}
-
-#[test]
-fn a_secondarys_copy_leaves_a_parent_that_is_always_just_in_time() {
-    let has_copied_in_time = |delay| {
-        let mut world = with_files();
-        let (secondary, mut slow) = (world.ranked(HOME)[0], None);
-        world.wipe(secondary);
-        world.meddler = Box::new(move |from, to, message| {
-            let is_nodes =
-                to == secondary && matches!(between_mirrors(message), Some(ToMirror::Nodes { .. }));
-            Some(ms(if is_nodes && *slow.get_or_insert(from) == from { delay } else { 0 }))
-        });
-        world.run_busy(ms(5 * 1900));
-        world.served(secondary).is_some()
-    };
-    assert!(has_copied_in_time(0));
-    assert!(has_copied_in_time(1900), "the copy stays with its slow source");
 }
 
 #[test]
@@ -442,7 +428,7 @@ fn a_member_mends_damage_that_only_a_reader_meets() {
 }
 
 #[test]
-fn a_secondary_copies_when_it_is_empty_or_damaged_or_far_behind() {
+fn a_secondary_serves_when_it_is_empty_or_damaged_or_far_behind() {
     let mut world = with_files();
     let server = world.ranked(HOME)[0];
     world.wipe(server);
@@ -450,8 +436,6 @@ fn a_secondary_copies_when_it_is_empty_or_damaged_or_far_behind() {
     assert_eq!(world.cat(server, "file 7"), b"7");
 
     damage(&world, server);
-    assert_eq!(world.served(server), None);
-    world.run(ms(300));
     assert_eq!(world.cat(server, "file 8"), b"8");
 
     world.silence(&[server]);

@@ -1,4 +1,4 @@
-//! A disk in memory, which insists that nodes come children first, and only after their state transfer has begun.
+//! A disk in memory, which insists that a whole map's nodes come children first, and only after their state transfer has begun.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -8,10 +8,11 @@ use keel_machine::{Disk, Kept, Snapshot, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MemoryNodes, Node, NodeSource};
 use keel_proof::state::State;
-use keel_proof::{Blob, Hash, RingId};
+use keel_proof::{Blob, Hash, RingId, Role};
 
 #[derive(Default)]
 pub struct MemoryDisk {
+    is_a_secondarys: bool,
     nodes: Mutex<BTreeMap<RingId, Arc<MemoryNodes>>>,
     /// The rings for which a state transfer has begun.
     copied: Mutex<BTreeSet<RingId>>,
@@ -30,6 +31,10 @@ pub struct MemoryDisk {
 }
 
 impl MemoryDisk {
+    pub fn of(role: Role) -> Arc<Self> {
+        Arc::new(Self { is_a_secondarys: role == Role::Secondary, ..Self::default() })
+    }
+
     /// How many times a cold chunk was read.
     pub fn waits(&self) -> usize {
         self.waits.load(Ordering::Relaxed)
@@ -47,12 +52,16 @@ impl MemoryDisk {
                 self.chunks.lock().unwrap().entry(id).or_insert((bytes, false)).1 |= keep;
             }
             Write::Nodes(ring, nodes) => {
-                assert!(self.copied.lock().unwrap().contains(&ring), "a collector could delete these nodes");
+                let is_cache = self.is_a_secondarys && ring != RingId::CATALOG;
+                assert!(
+                    is_cache || self.copied.lock().unwrap().contains(&ring),
+                    "a collector could delete these nodes"
+                );
                 let map = self.map(ring);
                 for (hash, bytes) in nodes {
                     let node = Node::decode(bytes).unwrap();
                     assert_eq!(node.hash(), hash);
-                    assert!(node.children().all(|child| map.node(&child).is_ok()));
+                    assert!(is_cache || node.children().all(|child| map.node(&child).is_ok()));
                     map.insert(Arc::new(node));
                 }
             }

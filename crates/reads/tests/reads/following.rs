@@ -19,20 +19,12 @@ fn edges(world: &World) -> BTreeSet<(ServerId, ServerId)> {
         .collect()
 }
 
-/// Reads at these servers often enough to make them follow the ring.
-fn heat(world: &mut World, servers: &[ServerId]) {
-    for server in servers.iter().cycle().take(20 * servers.len()) {
-        let read = world.reading("absent");
-        world.start(*server, &read);
-    }
-}
-
 #[test]
 fn a_hot_ring_spreads_without_loading_the_members_and_shrinks_again() {
     let mut world = World::new(12);
     let all = world.ranked(HOME);
-    assert_eq!(world.served(all[11]), None);
-    heat(&mut world, &all);
+    assert!(!edges(&world).iter().any(|(_, to)| *to == all[11]));
+    world.heat(&all);
     world.run_busy(ms(6000));
     world.sent.clear();
     world.run_busy(ms(1000));
@@ -48,9 +40,11 @@ fn a_hot_ring_spreads_without_loading_the_members_and_shrinks_again() {
 }
 
 #[test]
-fn followers_get_through_loss_reordering_and_handovers_without_copying() {
+fn followers_get_through_loss_reordering_and_handovers_without_skipping() {
     let mut world = World::new(4);
-    world.sent.clear();
+    let followers = [HOME, MEMBERLESS].map(|site| world.ranked(site)[1]);
+    world.heat(&followers);
+    world.notices.clear();
     let mut count = 0;
     world.meddler = Box::new(move |_, _, _| {
         count += 1;
@@ -63,10 +57,8 @@ fn followers_get_through_loss_reordering_and_handovers_without_copying() {
     }
     world.silence(&[]);
     world.run_busy(ms(1000));
-    for server in [HOME, MEMBERLESS].map(|site| world.ranked(site)[1]) {
-        assert!(world.is_current(server));
-    }
-    assert!(!world.traffic().any(|(.., sent)| matches!(sent, ToMirror::Pin(_))));
+    assert!(followers.iter().all(|server| world.is_current(*server)));
+    assert!((0..5).all(|site| world.skips(world.ranked(SiteId(site))[0]) == 0), "no keeper skips");
     assert!(world.blamed().is_empty());
 }
 
@@ -75,6 +67,7 @@ fn survives(spoil: fn(&mut keel_wire::reads::Push) -> Option<u64>) -> [World; 2]
     [false, true].map(|member| {
         let mut world = World::new(4);
         let ranked = world.ranked(HOME);
+        world.heat(&ranked[1..2]);
         let bad = if member { ServerId(0) } else { ranked[0] };
         world.meddler = Box::new(move |from, _, message| match between_mirrors(message) {
             Some(ToMirror::Push(push)) if from == bad => spoil(push).map(ms),
@@ -131,21 +124,21 @@ fn a_parent_that_alters_a_block_is_blamed_and_left() {
 }
 
 #[test]
-fn a_parent_that_keeps_sending_us_to_copy_is_left() {
-    for world in survives(|push| Some(0).inspect(|_| push.blocks.clear())) {
-        assert!(world.traffic().filter(|(.., sent)| matches!(sent, ToMirror::Pin(_))).count() < 20);
-    }
+fn a_keeper_leaves_a_member_that_withholds_the_blocks() {
+    let [_, world] = survives(|push| Some(0).inspect(|_| push.blocks.clear()));
+    assert!(world.skips(world.ranked(HOME)[0]) <= 2);
 }
 
 #[test]
-fn a_parent_that_would_send_us_to_copy_and_then_stall_holds_nobody_up() {
+fn a_parent_that_would_have_us_skip_and_then_stall_holds_nobody_up() {
     let mut world = World::new(1);
     world.run(ms(10_000));
+    world.heat(&world.ranked(HOME));
     world.run_busy(ms(200));
     world.meddler = Box::new(|from, _, message| {
         match between_mirrors(message).filter(|_| from == ServerId(0)) {
             Some(ToMirror::Push(push)) => push.blocks.clear(),
-            Some(ToMirror::Pinned(_)) => return None,
+            Some(ToMirror::Fetched { .. }) => return None,
             _ => {}
         }
         Some(ms(0))
@@ -174,12 +167,15 @@ fn a_parent_that_forges_a_chunk_is_left_though_its_pushes_are_true() {
 }
 
 #[test]
-fn a_child_mends_from_the_blocks_that_its_parent_has_room_for_and_else_copies() {
-    for (room, copies) in [(1 << 20, false), (2000, true)] {
+fn a_child_mends_from_the_blocks_that_its_parent_has_room_for_and_else_skips() {
+    for (room, skips) in [(1 << 20, false), (2000, true)] {
         let mut world = World::new(4);
         let [parent, child] = [0, 1].map(|rank| world.ranked(HOME)[rank]);
         world.keep(parent, room);
         world.run(ms(10_000));
+        world.heat(&[child]);
+        world.run(ms(1000));
+        world.notices.clear();
         world.meddler = Box::new(move |_, to, _| (to != child).then_some(ms(0)));
         world.run_busy(ms(1200));
         world.sent.clear();
@@ -187,7 +183,7 @@ fn a_child_mends_from_the_blocks_that_its_parent_has_room_for_and_else_copies() 
         world.meddler = Box::new(move |_, _, message| (!is_witness(message)).then_some(ms(0)));
         world.run_busy(ms(1000));
         assert!(world.is_current(child));
-        assert_eq!(world.traffic().any(|(.., sent)| matches!(sent, ToMirror::Pin(_))), copies);
+        assert_eq!(world.skips(child) > 0, skips);
     }
 }
 
@@ -298,7 +294,8 @@ fn a_restarted_secondary_catches_up_before_it_answers_unless_it_is_cut_off() {
     world.run_busy(ms(1000));
     let stored = world.disks[&server].checkpoints.lock().unwrap()[&RING].certificate.header.height;
     world.restart(server);
-    assert_eq!(world.served(server), None);
+    let height = world.ring.height();
+    assert!(world.served(server).is_none_or(|served| served >= height));
     assert!(world.is_current(server));
 
     world.silence(&[server]);
@@ -442,7 +439,7 @@ fn the_followers_of_an_idle_ring_ask_seldom_and_still_leave_a_parent_that_hides_
 fn a_follower_that_leaves_two_parents_in_a_row_asks_the_third_at_once() {
     let mut world = World::new(2);
     let follower = world.ranked(HOME)[1];
-    heat(&mut world, &[follower]);
+    world.heat(&[follower]);
     world.run_busy(ms(3000));
     world.meddler = Box::new(move |_, to, message| {
         if let Some(push @ ToMirror::Push(_)) = between_mirrors(message).filter(|_| to == follower) {
@@ -486,7 +483,7 @@ fn blocks_that_grow_most_when_decoded_come_in_pushes_that_a_secondary_decodes() 
     world.silence(&[]);
     world.run_busy(ms(4000));
     assert!(world.is_current(world.ranked(HOME)[1]));
-    assert!(!world.traffic().any(|(.., sent)| matches!(sent, ToMirror::Pin(_))));
+    assert_eq!(world.skips(world.ranked(HOME)[0]), 1, "only to its first header");
     let largest = world.sent.iter().map(|(.., message)| message).max_by_key(|it| it.memory_bytes()).unwrap();
     assert!((12 << 20..keel_wire::BLOCK_MEMORY).contains(&largest.memory_bytes()));
     assert!(Message::decode_within(&encode(largest), keel_wire::PUSH_MEMORY).unwrap().is_some());

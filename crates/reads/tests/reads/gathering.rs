@@ -16,6 +16,7 @@ fn busy(secondaries: u32) -> (World, ServerId) {
     world.run_busy(ms(500));
     world.tell_all(world.ranked(HOME), &Event::Tick(Tick { busy_percent: 50 }));
     let leaf = world.ranked(HOME)[usize::from(secondaries > 2)];
+    world.heat(&[leaf]);
     (world, leaf)
 }
 
@@ -98,7 +99,10 @@ fn a_read_does_not_wait_for_a_floor_that_has_been_pushed() {
 fn gathering_is_not_held_against_the_parent_and_a_forgery_still_is() {
     let (mut world, server) = busy(1);
     world.sent.clear();
-    world.run_busy(ms(20_000));
+    for _ in 0..4 {
+        world.run_busy(ms(5000));
+        world.heat(&[server]);
+    }
     let mut followed = Vec::from_iter(world.traffic().filter_map(|(from, to, message)| match message {
         ToMirror::Follow { mend, .. } if from == server => Some((to, *mend)),
         _ => None,

@@ -78,6 +78,7 @@ fn reads_go_on_while_a_heavy_push_is_executed_and_later_pushes_keep_their_order(
 fn pushes_that_find_no_room_behind_a_job_are_asked_for_again() {
     let mut world = with_cold_file();
     let (follower, mut old) = (world.ranked(HOME)[0], None);
+    world.heat(&[follower]);
     world.meddler = Box::new(move |_, to, message| {
         if let Some(ToMirror::Push(push)) = between_mirrors(message).filter(|_| to == follower) {
             match &old {

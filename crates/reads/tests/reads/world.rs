@@ -108,7 +108,7 @@ impl World {
         let mut world = Self {
             catalog: Ring::new(&directory, RingId::CATALOG),
             ring: Ring::new(&directory, RING),
-            disks: directory.servers.keys().map(|id| (*id, Arc::default())).collect(),
+            disks: directory.servers.values().map(|it| (it.id, MemoryDisk::of(it.role))).collect(),
             directory: directory.clone(),
             project,
             read_servers: BTreeMap::new(),
@@ -187,7 +187,7 @@ impl World {
     }
 
     pub fn wipe(&mut self, server: ServerId) {
-        self.disks.insert(server, Arc::default());
+        self.disks.insert(server, MemoryDisk::of(self.directory.servers[&server].role));
         self.restart(server);
     }
 
@@ -535,6 +535,21 @@ impl World {
         let read = self.reading(path);
         self.start(server, &read);
         self.bytes(&read)
+    }
+
+    /// Reads at these servers often enough to make them replay the ring for a while.
+    pub fn heat(&mut self, servers: &[ServerId]) {
+        for server in servers.iter().cycle().take(20 * servers.len()) {
+            let read = self.reading("absent");
+            self.start(*server, &read);
+        }
+        self.run(ms(100));
+    }
+
+    /// How often this server has skipped blocks of [`RING`].
+    pub fn skips(&self, server: ServerId) -> usize {
+        let is_skip = |notice: &Notice| matches!(notice, Notice::Rare(RING, RareEvent::SkippedBlocks));
+        self.notices.iter().filter(|(at, notice)| *at == server && is_skip(notice)).count()
     }
 
     /// The height that a server answers at, or `None` if it declines.

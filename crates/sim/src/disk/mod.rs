@@ -14,7 +14,7 @@ use keel_machine::{
 };
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MissingNode, Node, NodeSource};
-use keel_proof::{Blob, Directory, Epoch, Hash, Height, Key, RingId, Time, Verifier, VersionNumber};
+use keel_proof::{Blob, Directory, Epoch, Hash, Height, Key, RingId, Role, Time, Verifier, VersionNumber};
 use keel_store::log::{Files, Log, MemoryFiles};
 use keel_store::{Checkpoint, Pins};
 use parking_lot::Mutex;
@@ -164,10 +164,14 @@ impl SimulatedDisk {
         &self,
         directory: &Directory,
         verifier: &Verifier,
+        role: Role,
     ) -> (Log<MemoryFiles>, Vec<Write>, Recovered) {
         let stored = self.contents.lock().checkpoints.clone();
         let hides_nodes = self.contents.lock().hides_nodes;
-        let is_lost = |ring, root: &Hash| !hides_nodes && self.nodes(ring).node(root).is_err();
+        let is_lost = |ring, root: &Hash| {
+            let is_cache = role == Role::Secondary && ring != RingId::CATALOG;
+            !is_cache && !hides_nodes && self.nodes(ring).node(root).is_err()
+        };
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| self.nodes(ring), is_lost);
         self.contents.lock().pins = Pins::default();
         let height = |snapshot: &Snapshot| {

@@ -44,6 +44,15 @@ pub struct Report {
 
 /// Runs one storm. The same seed gives the same report. A panic anywhere is a violation.
 pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
+    storm_with_audit(seed, faults, detail, healed::audit)
+}
+
+/// The same, but the power is never cut before the audit. Any change to the servers' messages may turn that coin.
+pub fn storm_without_a_last_power_cut(seed: u64, faults: Faults) -> Report {
+    storm_with_audit(seed, faults, Detail::Nothing, healed::read_back)
+}
+
+fn storm_with_audit(seed: u64, faults: Faults, detail: Detail, audit: fn(&mut Sim) -> Verdict) -> Report {
     let mut report =
         Report { verdict: Ok(()), digest: 0, rare: BTreeMap::new(), updates: 0, recovery: Duration::ZERO };
     report.verdict = without_panic(|| {
@@ -78,7 +87,7 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
             healed::sustain_saves(&mut sim)
                 // This comes before the audit, whose reads would make members fetch what they lack.
                 .and_then(|()| healed::finish_backfill(&mut sim))
-                .and_then(|()| healed::audit(&mut sim))
+                .and_then(|()| audit(&mut sim))
         });
         let checked = sim.check().and(after_healing);
         let is_restored = faults == Faults::Disasters && seed % 2 == 1;

@@ -10,15 +10,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keel_adversary::Attack;
-use keel_client::core::Recency;
-use keel_proof::{Condition, ServerId, SiteId};
-use keel_wire::reads::ToReads;
+use keel_client::core::{Recency, Session};
+use keel_proof::{Condition, Query, ServerId, SiteId};
+use keel_wire::reads::{Read, ToReads};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
 use super::figures::{ONSET, p99, wait};
 use super::{HOME, JITTER, RING, WARM_UP};
-use crate::{Ask, CallId, Detail, NetworkFaults, Node, Shape, Sim, Told};
+use crate::{Ask, CallId, Detail, NetworkFaults, Node, Shape, Sim, Told, key};
 
 const SECONDARIES_A_SITE: usize = 4;
 const FILES: usize = 100;
@@ -95,19 +95,22 @@ impl CacheTrial {
         let mut sim = Sim::new(seed, shape, Detail::Nothing);
         sim.set_network_faults(NetworkFaults { jitter: JITTER, ..NetworkFaults::default() });
         let ages = listen_to_surveys(&mut sim);
+        let followers = Victims::First(2).among(&sim);
         while sim.now() < WARM_UP + ONSET {
+            keep_awake(&mut sim, &followers);
             tick(&mut sim);
         }
 
         let (began, victims) = (sim.now(), self.victims.among(&sim));
         self.harm.inject(&mut sim, &victims);
         let spared = |server: &ServerId| !victims.contains(server) || matches!(self.harm, Harm::Wipe);
-        let watched: Vec<_> = Victims::First(2).among(&sim).into_iter().filter(spared).collect();
+        let watched: Vec<_> = followers.into_iter().filter(spared).collect();
         let mut current_after = Duration::ZERO;
         while sim.now() < began + length {
             for server in sim.shape.primaries().iter().chain(&watched) {
                 sim.inject_from_user(sim.auditor(), *server, Message::Reads(ToReads::GetStatus(Tag(0))));
             }
+            keep_awake(&mut sim, &watched);
             tick(&mut sim);
             if trailing(&ages.borrow(), &watched) > BAR {
                 current_after = sim.now() - began;
@@ -135,6 +138,29 @@ fn tick(sim: &mut Sim) {
         let (user, read) = (sim.rng.below(sim.auditor()), Ask::read(any_file(sim), PLAIN));
         sim.ask(user, read);
         sim.run_for(TICK / READS_A_TICK);
+    }
+}
+
+/// Reads at each of these servers often enough that it replays. One with no reader may lag, since its next reader waits for news.
+fn keep_awake(sim: &mut Sim, servers: &[ServerId]) {
+    let (user, turn) = (sim.auditor(), (sim.now().as_millis() / TICK.as_millis()) as usize);
+    let session =
+        Session::new(key("user", user as u32), sim.directory.cluster, &key("link", user as u32).public());
+    for server in servers.iter().skip(turn % 2).step_by(2) {
+        let read = Read {
+            tag: Tag(0),
+            delegation: session.delegation(),
+            ring: RING,
+            epoch: Default::default(),
+            floor: Default::default(),
+            not_before: Default::default(),
+            nonce: None,
+            query: Query::Latest(sim.file("absent")),
+            span: None,
+            patience_ms: u16::MAX,
+            held: Default::default(),
+        };
+        sim.inject_from_user(user, *server, Message::Reads(ToReads::Read(Box::new(read))));
     }
 }
 

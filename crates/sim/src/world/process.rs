@@ -85,11 +85,12 @@ impl Process {
         out: &mut Vec<Effect>,
     ) -> Self {
         disk.reset_page_cache(shape.cold_disks.is_some());
-        let (log, unflushed, recovered) = disk.recover(&context.directory, &context.verifier);
+        let role = context.directory.servers[&context.me].role;
+        let (log, unflushed, recovered) = disk.recover(&context.directory, &context.verifier, role);
         let read_server = ReadServer::new(context.clone(), &recovered, now);
         let mut machines: Vec<(Part, Box<dyn Machine>)> =
             vec![(Part::Reads, Box::new(BulkLast::new(context.uplink.clone(), read_server)))];
-        let is_primary = context.directory.servers[&context.me].role == Role::Primary;
+        let is_primary = role == Role::Primary;
         let on_the_loop = if is_primary { Part::Consensus } else { Part::Reads };
         if is_primary {
             let consensus = Consensus::new(context.clone(), &recovered, now)

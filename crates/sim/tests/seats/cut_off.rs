@@ -134,3 +134,26 @@ fn q8_a_header_from_wrong_clocks_does_not_pass_for_a_new_one() {
     let age = newest_age(&mut sim, 1);
     assert!(age.is_none_or(|age| age >= secs(60)), "{age:?}");
 }
+
+/// User 0 is away from the ring's home.
+#[test]
+fn a_busy_ring_is_read_at_the_sites_member_and_at_a_secondary_once_that_dies() {
+    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
+    sim.run_for(secs(3));
+    save(&mut sim, 1, 100);
+    let server_after_saves = |sim: &mut Sim, per_second: u32| {
+        for nth in 0..3 * per_second {
+            let other = sim.file(&nth.to_string());
+            sim.ask(1, Ask::Save(other, vec![1].into(), keel_proof::Condition::Always));
+            sim.ask(0, Ask::read(sim.file("file"), ANY_AGE));
+            sim.run_for(secs(1) / per_second);
+        }
+        read(sim, 0, Recency::Within(secs(1))).unwrap().0
+    };
+    assert!(server_after_saves(&mut sim, 10) >= ServerId(4));
+    assert_eq!(server_after_saves(&mut sim, 100), ServerId(0));
+    sim.run_for(secs(12));
+    sim.kill(ServerId(0));
+    assert!(server_after_saves(&mut sim, 100) >= ServerId(4));
+    assert_eq!(sim.check(), Ok(()));
+}

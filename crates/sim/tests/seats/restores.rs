@@ -157,6 +157,37 @@ fn members_that_are_all_restored_wait_for_a_follower_that_is_late() {
     assert_saves_nothing_for(&mut sim, LONG);
 }
 
+/// Rule Q10. The keepers have lost the old files' nodes, as a full cache does, and one has been away.
+#[test]
+fn a_recovery_joins_the_changes_that_a_keeper_has_to_the_old_nodes_of_the_backups() {
+    let mut sim = with_followers_at(&[0, 0, 0, 2]);
+    let save_as = |sim: &mut Sim, name: String| {
+        let call = sim.ask(1, Ask::Save(sim.file(&name), vec![1].into(), keel_proof::Condition::Always));
+        assert!(sim.wait(call).outcome().is_some());
+    };
+    (0..100)
+        .for_each(|nth| save_as(&mut sim, format!("{nth:03}-{}", if nth == 30 { "evicted" } else { "old" })));
+    sim.run_for(secs(25));
+    let backups = [0, 1, 2, 3].map(|id| sim.back_up(ServerId(id)));
+    sim.kill(ServerId(7));
+    save_as(&mut sim, "new".into());
+    sim.run_for(secs(25));
+    start(&mut sim, [7]);
+    sim.run_for(secs(3));
+    assert!((4..8).map(|id| sim.drop_nodes_with(ServerId(id), "030-evicted")).sum::<usize>() >= 2);
+
+    backups.iter().for_each(|backup| sim.roll_back(backup));
+    start(&mut sim, 0..4);
+    sim.run_for(secs(10));
+    recover(&mut sim, &[]).unwrap();
+    for name in ["030-evicted", "new"] {
+        let version = Ask::Read { key: sim.file(name), version: None, range: 0..0, recency: Recency::Fresh };
+        assert!(
+            matches!(sim.call(0, version).told(), Some(keel_sim::Told::Found(found, _)) if found.value != keel_proof::Found::Version(None))
+        );
+    }
+}
+
 #[test]
 fn a_ring_whose_members_are_all_restored_is_recovered_and_uses_no_number_twice() {
     let mut sim = with_followers_at(&[0, 2]);

@@ -2,7 +2,8 @@
 //!
 //! Once a checkpoint shows that a ring has dropped content, a *sweep* walks the ring's versions, and erases every cached
 //! chunk that it does not come across. It can follow only the index chunks that are cached, so a chunk that was cached
-//! without its index goes too, and is fetched again when it is next read.
+//! without its index goes too, and is fetched again when it is next read. So does one whose version is in no node that the
+//! cache holds. A ring of which it takes only the headers may have dropped content at any change.
 //!
 //! ⚠ A download that is under way goes on caching an erased version, for as long as any source has it. So later checkpoints
 //! bring further sweeps, ever further apart.
@@ -14,7 +15,7 @@ use std::time::{Duration, Instant};
 use keel_machine::Snapshot;
 use keel_proof::content::{Content, DistinctWalk, Visited};
 use keel_proof::state::{Bookmark, State};
-use keel_proof::{KeyRange, ProjectId, RingId};
+use keel_proof::{Hash, KeyRange, ProjectId, RingId};
 use parking_lot::Mutex;
 
 use super::cache::Position;
@@ -44,8 +45,8 @@ struct Latest {
 
 /// A ring's last sweep.
 struct Swept {
-    /// The ring's total of released bytes, and when a checkpoint first had that total.
-    released: (u64, Instant),
+    /// The ring's total of released bytes, or else its root, and when a checkpoint first had that.
+    released: (Result<u64, Hash>, Instant),
     /// When the sweep's checkpoint was noted.
     noted: Instant,
 }
@@ -71,7 +72,8 @@ impl CacheSweep {
         while rest(pause).is_some() {
             let (began, rings) = (Instant::now(), self.0.lock().clone());
             for (ring, Latest { state, range, cached, noted }) in rings {
-                if let (Some(cached), Ok(released @ 1..)) = (cached, state.released_bytes())
+                let released = state.released_bytes().map_err(|_| state.root());
+                if let Some(cached) = cached.filter(|_| released != Ok(0))
                     && let last = swept.get(&ring).filter(|last| last.released.0 == released)
                     && last.is_none_or(|last| last.noted < noted && last.may_be_repeated())
                     && self.sweep(shared, &range, cached, &rest).is_some()
@@ -84,7 +86,7 @@ impl CacheSweep {
         }
     }
 
-    /// `None` if the store is closing, or a map is damaged.
+    /// `None` if the store is closing.
     fn sweep(
         &self,
         shared: &Shared,
@@ -105,7 +107,7 @@ impl CacheSweep {
                 // Take the newest state each time, since the nodes of an older one are soon collected.
                 let (began, state, contents);
                 (began, state) = (Instant::now(), self.0.lock().get(&ring)?.state.clone());
-                (contents, next) = state.contents(&range, &from, PIECE_VERSIONS).ok()?;
+                (contents, next) = state.held_contents(&range, &from, PIECE_VERSIONS);
                 contents.into_iter().for_each(|content| spare(shared, content, visited, &mut unneeded));
                 rest(rest_after(began.elapsed()))?;
             }

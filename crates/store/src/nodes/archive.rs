@@ -243,6 +243,24 @@ impl Archive {
         self.segments.lock().values().filter(|segment| segment.is_retired).map(|segment| segment.length).sum()
     }
 
+    pub fn has(&self, number: u32) -> bool {
+        self.segments.lock().contains_key(&number)
+    }
+
+    pub fn may_have(&self, tag: Tag) -> bool {
+        !self.places_of(tag).is_empty()
+    }
+
+    /// Of the segments that are closed and not retired, the one whose newest node is the oldest.
+    pub fn oldest(&self) -> Option<u32> {
+        let segments = self.segments.lock();
+        segments
+            .iter()
+            .filter(|(_, it)| !it.is_retired)
+            .min_by_key(|(_, it)| it.newest)
+            .map(|(number, _)| *number)
+    }
+
     /// Each closed segment, with the bytes of its nodes that have one of these tags.
     pub fn weigh(&self, tags: &[Tag]) -> Vec<(u32, Segment, u64)> {
         let mut weights = BTreeMap::<u32, u64>::new();

@@ -13,20 +13,24 @@
 //! a segment that has such a node is not retired. An older node that the root does not use is never used again,
 //! unless a recovery goes back to an earlier state. So nothing is deleted for a checkpoint that a recovery has
 //! dropped: see `Nodes::delete_segments`.
+//!
+//! A secondary's archives of projects' rings are a cache. They may lack any node, and lose their oldest segments once
+//! they are too large together.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use keel_proof::map::{self, MissingNode, Node, NodeSource};
-use keel_proof::{Hash, Header, RingId};
+use keel_proof::{Hash, Header, RingId, Role};
 use parking_lot::Mutex;
 
 use super::archive::{Archive, LEAST_SEGMENT_BYTES, STRETCH_BYTES, Segment};
 use super::segment::{Table, Tag};
 use super::{Nodes, size_of_all, write_paced};
+use crate::Config;
 
 /// A segment is retired when less than this share of it is live. So three bytes freed cost at most two written.
 const LIVE_PERCENT: u64 = 40;
@@ -39,6 +43,9 @@ const GRACE_BYTES: u64 = 128 << 20;
 
 /// A state may also shrink, so a round begins after this many checkpoints even if the archive has not grown.
 const ROUND_CHECKPOINTS: u64 = 360;
+
+/// A cache that takes only a ring's headers cannot tell which of its nodes are dead. It drops all after this many steps.
+const ROOTLESS_CHECKPOINTS: u64 = 8;
 
 /// A step moves about as many bytes as its checkpoint wrote, and at least this many.
 const LEAST_STEP_BYTES: usize = 4 << 20;
@@ -67,6 +74,8 @@ pub type Steps = (Vec<Collection>, Arc<()>);
 struct Progress {
     is_cancelled: bool,
     checkpoints: u64,
+    /// How many steps in a row have found no node for their root.
+    rootless: u64,
     /// The root that the last round walked, and the number of the checkpoint at which it began.
     round: (Hash, u64),
     /// The bytes that the last round examined and did not free. Growth is measured against this.
@@ -96,7 +105,7 @@ impl Collector {
 }
 
 /// Runs the collectors' steps until the sender is dropped. The steps that have queued up for one ring are run as one.
-pub fn collect(nodes: &Nodes, steps: &Receiver<Steps>, grace: Duration) -> io::Result<()> {
+pub fn collect(nodes: &Nodes, steps: &Receiver<Steps>, config: &Config) -> io::Result<()> {
     for first in steps {
         let mut merged = BTreeMap::<RingId, (Collection, u64)>::new();
         let (lots, _counted): (Vec<_>, Vec<_>) = [first].into_iter().chain(steps.try_iter()).unzip();
@@ -106,19 +115,22 @@ pub fn collect(nodes: &Nodes, steps: &Receiver<Steps>, grace: Duration) -> io::R
             step.written += written;
             merged.insert(step.ring, (step, count + 1));
         }
-        merged.into_values().try_for_each(|(step, checkpoints)| step.run(nodes, checkpoints, grace))?;
+        merged.into_values().try_for_each(|(step, checkpoints)| step.run(nodes, checkpoints, config))?;
+        if config.role == Role::Secondary {
+            nodes.evict_down_to(config.node_cache_bytes)?;
+        }
     }
     Ok(())
 }
 
 impl Collection {
-    fn run(self, nodes: &Nodes, checkpoints: u64, grace: Duration) -> io::Result<()> {
+    fn run(self, nodes: &Nodes, checkpoints: u64, config: &Config) -> io::Result<()> {
         let mut progress = self.collector.0.lock();
         if progress.is_cancelled {
             Ok(())
         } else {
             progress.checkpoints += checkpoints;
-            progress.step(nodes, (self.ring, &self.header), self.written, grace)
+            progress.step(nodes, (self.ring, &self.header), self.written, config)
         }
     }
 }
@@ -129,12 +141,22 @@ impl Progress {
         nodes: &Nodes,
         (ring, header): (RingId, &Header),
         written: usize,
-        grace: Duration,
+        config: &Config,
     ) -> io::Result<()> {
         let (archive, root) = (&*nodes.archive(ring), header.root);
+        let is_cache = config.role == Role::Secondary && ring != RingId::CATALOG;
+        let is_rootless = is_cache && archive.read(&root)?.is_none();
+        self.rootless = if is_rootless { self.rootless + 1 } else { 0 };
+        if self.rootless >= ROOTLESS_CHECKPOINTS {
+            *self = Self::default();
+            archive.delete_all()?;
+            nodes.evict(ring, |_| true);
+            return Ok(());
+        }
+        self.victims.retain(|victim| archive.has(*victim));
         if self.is_due(archive, root) {
             self.round = (root, self.checkpoints);
-            match self.choose_victims(archive, root) {
+            match self.choose_victims(archive, root, is_cache) {
                 Ok(serial) => {
                     nodes.evict(ring, |node| node.serial() <= serial && !self.is_live(Tag::of(&node.hash())))
                 }
@@ -154,7 +176,8 @@ impl Progress {
         }
         let is_spent = |(_, since, checkpoint): &mut (_, Instant, u64)| {
             let is_crowded = archive.retired_bytes() > (archive.bytes() / 4).max(GRACE_BYTES);
-            (since.elapsed() >= grace || is_crowded) && *checkpoint + GRACE_CHECKPOINTS <= self.checkpoints
+            (since.elapsed() >= config.node_grace || is_crowded)
+                && *checkpoint + GRACE_CHECKPOINTS <= self.checkpoints
         };
         let spent = std::iter::from_fn(|| self.retired.pop_front_if(is_spent));
         nodes.delete_segments(ring, header, spent.map(|(number, ..)| number))
@@ -173,12 +196,20 @@ impl Progress {
     }
 
     /// Marks the live nodes, and picks the segments to retire. Returns the root's serial number.
-    fn choose_victims(&mut self, archive: &Archive, root: Hash) -> Result<u64, MissingNode> {
+    fn choose_victims(&mut self, archive: &Archive, root: Hash, is_cache: bool) -> Result<u64, MissingNode> {
         let (source, mut live) = (Uncached(archive), Vec::new());
         let serial = source.node(&root)?.serial();
-        map::each_hash(&source, root, |hash| live.push(Tag::of(hash)))?;
+        if is_cache {
+            map::each_held_hash(&source, root, |hash| live.push(Tag::of(hash)));
+        } else {
+            map::each_hash(&source, root, |hash| live.push(Tag::of(hash)))?;
+        }
         live.sort_unstable();
         archive.stop_reading_again();
+        // A segment is reinstated if a live node is in no other, so those that a cache never had must not count.
+        if is_cache {
+            live.retain(|tag| archive.may_have(*tag));
+        }
         let mut segments = archive.weigh(&live);
         segments.retain(|(_, segment, _)| !segment.is_retired && segment.newest <= serial);
         // Every restart leaves a short segment behind. Count those as sparse, so that they are merged too.

@@ -363,6 +363,21 @@ impl Nodes {
         Ok(())
     }
 
+    /// Deletes the oldest segments of the largest archives, until those of the projects' rings fit in this size.
+    fn evict_down_to(&self, most_bytes: u64) -> io::Result<()> {
+        let mut archives = self.archives.read().clone();
+        archives.remove(&RingId::CATALOG);
+        while archives.values().map(|archive| archive.bytes()).sum::<u64>() > most_bytes
+            && let Some((ring, largest)) = archives.iter().max_by_key(|(_, archive)| archive.bytes())
+            && let Some(oldest) = largest.oldest()
+        {
+            let mut deleted = largest.delete(oldest)?;
+            deleted.sort_unstable();
+            self.evict(*ring, |node| deleted.binary_search(&Tag::of(&node.hash())).is_ok());
+        }
+        Ok(())
+    }
+
     pub fn is_left(&self, ring: RingId) -> bool {
         self.left.lock().contains(&ring)
     }

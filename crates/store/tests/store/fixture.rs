@@ -36,6 +36,10 @@ fn administrator() -> SecretKey {
 
 impl Server {
     pub fn new(role: Role) -> Self {
+        Self::of_rings(role, &[RING])
+    }
+
+    pub fn of_rings(role: Role, rings: &[RingId]) -> Self {
         let member = |id: u16| {
             let (server, key) = (ServerId(id.into()), voting(ServerId(id.into())).public());
             Member { server, site: SiteId(id), identity: key, voting: key }
@@ -46,12 +50,12 @@ impl Server {
             administrators: Administrators { keys: [administrator().public()].into(), threshold: 1 },
             sites: Vec::new(),
             servers: Vec::new(),
-            rings: vec![RingPlan {
-                ring: RING,
+            rings: Vec::from_iter(rings.iter().map(|&ring| RingPlan {
+                ring,
                 appointment: None,
                 ruleset: Ruleset::NEWEST,
                 members: (0..4).map(member).collect(),
-            }],
+            })),
         };
         let directory = Directory::new(founding).unwrap();
         Self { folder: tempfile::tempdir().unwrap(), config: Config::new(role), directory }

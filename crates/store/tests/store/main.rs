@@ -10,6 +10,7 @@ mod kills;
 mod leases;
 mod marks;
 mod nodes;
+mod partial_maps;
 mod passing_errors;
 mod prefetch;
 mod reclaim;

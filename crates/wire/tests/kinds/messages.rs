@@ -121,7 +121,7 @@ fn to_tree(pins: &mut Pins) {
         held: Held { header: Some((EPOCH, HEIGHT)), nodes: vec![NodeId::of(&HASH)] },
     };
     pins.variants([
-        ToReads::Read(Box::new(read)),
+        ToReads::Read(Box::new(read.clone())),
         ToReads::ReadChunk { tag, delegation, ring, chunk: CHUNK, span: SPAN },
         ToReads::Attested { ring, epoch, nonce: HASH, attestation: attestation() },
         ToReads::Mirror { ring, message: ToMirror::Pin(EPOCH) },
@@ -135,8 +135,9 @@ fn to_tree(pins: &mut Pins) {
         ToReads::Keep(TAG, Box::new(proven_order().order)),
         ToReads::GetKept(TAG, TIME),
     ]);
+    let right = Wanted::ForRight(PROJECT, DELEGATION.user);
     pins.variants([
-        ToMirror::Follow { held: Some(HEIGHT), mend: true, idle: false },
+        ToMirror::Follow { held: Some(HEIGHT), mend: true, idle: false, wish: Wish::EVERYTHING },
         ToMirror::Push(Push { blocks: vec![block()], tip: tip(), more: true }),
         ToMirror::Compare(EPOCH),
         ToMirror::Compared(tip()),
@@ -148,7 +149,18 @@ fn to_tree(pins: &mut Pins) {
         ToMirror::Chunks(Purpose::Stream, vec![(CHUNK, Some(blob()))]),
         ToMirror::Hurry(HEIGHT),
         ToMirror::Farewell,
+        ToMirror::Fetch(Box::new(Fetch {
+            number: 1,
+            purpose: Purpose::Read,
+            root: HASH,
+            wanted: right.clone(),
+        })),
+        ToMirror::Fetched { number: 1, purpose: Purpose::Stream, nodes: vec![blob()] },
     ]);
+    let address = keel_proof::map::Address { hash: HASH, path: vec![1, 2] };
+    pins.variants([Wanted::ForRead(Box::new(read)), right, Wanted::Nodes(vec![address])]);
+    pins.variants([Share::Headers, Share::Blocks]);
+    pins.variants([Pace::Slow, Pace::Prompt]);
     pins.variants([Purpose::Read, Purpose::Stream]);
 }
 

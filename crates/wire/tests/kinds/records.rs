@@ -224,6 +224,7 @@ fn requests(pins: &mut Pins) {
         Query::Snapshots { key: key(), from: "from".into(), limit: 2 },
         Query::Cited { project: PROJECT, snapshot: "name".into(), folder: "path/".into() },
         Query::Feed(Box::new(keel_proof::state::FeedQuery {
+            may_wait: false,
             prefix: key(),
             from: "from".into(),
             until: Some("until".into()),

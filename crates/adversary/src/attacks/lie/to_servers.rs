@@ -99,6 +99,7 @@ fn to_mirror(ctx: &mut Ctx, message: &mut ToMirror) {
         },
         ToMirror::Compared(tip) | ToMirror::Pinned(tip) => forge_certificate(ctx, &mut tip.certificate, None),
         ToMirror::Nodes { nodes, .. } => nodes.iter_mut().for_each(|(_, node)| ctx.rng.corrupt(node)),
+        ToMirror::Fetched { nodes, .. } => nodes.iter_mut().for_each(|node| ctx.rng.corrupt(node)),
         ToMirror::Chunks(_, chunks) => {
             for (_, chunk) in chunks {
                 match chunk {

@@ -45,6 +45,7 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
         Query::Takeovers(key.clone()),
         Query::Grants { key: key.clone(), from: keel_proof::PublicKey([0; 32]) },
         Query::Feed(Box::new(keel_proof::state::FeedQuery {
+            may_wait: false,
             prefix: attacker.key(""),
             from: String::new(),
             until: None,

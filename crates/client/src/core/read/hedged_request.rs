@@ -55,6 +55,11 @@ pub(crate) trait Question: Send {
         false
     }
 
+    /// For how long a server may hold the next request before it begins on it.
+    fn hold(&mut self, _: &Ctx) -> Duration {
+        Duration::ZERO
+    }
+
     /// The request. A server should drop it after `patience` in its queue.
     fn message(&mut self, ctx: &Ctx, patience: Duration) -> Message;
 
@@ -103,6 +108,8 @@ pub(crate) struct HedgedRequest<Q> {
     chunk_bytes: Option<u64>,
     /// The extra time that the last server got for a chunk. Zero for a small read.
     allowance: Duration,
+    /// How long the last server may hold the request.
+    hold: Duration,
     server_errors: ServerErrors,
 }
 
@@ -218,6 +225,7 @@ impl<Q: Question> HedgedRequest<Q> {
             wake: Instant::default(),
             chunk_bytes: None,
             allowance: Duration::ZERO,
+            hold: Duration::ZERO,
             server_errors: ServerErrors::default(),
         }
     }
@@ -320,6 +328,7 @@ impl<Q: Question> HedgedRequest<Q> {
     /// Sends the request to the chosen server, and waits for it. The `probe` is not waited for.
     fn ask(&mut self, ctx: &mut Ctx, choice: Choice, probe: Option<ServerId>) {
         let now = ctx.now.instant;
+        self.hold = self.question.hold(ctx);
         for server in probe.into_iter().chain([choice.server]) {
             self.asked.retain(|(asked, _)| *asked != server);
             self.asked.push((server, now));
@@ -329,9 +338,10 @@ impl<Q: Question> HedgedRequest<Q> {
             }
             ctx.send(server, self.question.message(ctx, FIRST_PATIENCE * self.patience()));
         }
-        let (expected, slack) = (now + choice.network + self.allowance, choice.slack * self.patience());
+        let (expected, slack) =
+            (now + choice.network + self.allowance + self.hold, choice.slack * self.patience());
         let enough = LATE_BEFORE_MEMBERS + ctx.cluster_view.committee(self.ring).faults() + 1;
-        self.share_ends = ctx.share_of_time(enough.saturating_sub(self.late.len()));
+        self.share_ends = ctx.share_of_time(enough.saturating_sub(self.late.len())) + self.hold;
         let hedges = &mut ctx.cluster_view.servers.hedges;
         let timer = self.timer.get_or_insert_with(|| hedges.begin());
         if choice.has_poor_record {
@@ -361,6 +371,10 @@ impl<Q: Question> HedgedRequest<Q> {
     fn found(&self, ctx: &mut Ctx, server: ServerId) {
         let (Some(asked), Some(timer)) = (self.asked_at(server), &self.timer) else { return };
         let (now, (route, _)) = (ctx.now.instant, ctx.cluster_view.route(self.ring, self.fresh));
+        // The time of a held read says nothing of how long others may take.
+        if !self.hold.is_zero() {
+            return route.answered_held(server, asked);
+        }
         let Some((excess, in_time)) = route.answered(server, asked, now.since(asked + self.allowance)) else {
             return;
         };

@@ -1,6 +1,7 @@
 //! A read, from the choice of a server to the verified answer. Start with [`query`].
 
 mod beat;
+mod busy;
 mod denials;
 pub(crate) mod hedged_request;
 pub(crate) mod newest;

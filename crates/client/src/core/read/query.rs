@@ -15,7 +15,7 @@ use keel_proof::{Answer, Blob, Certificate, Epoch, Found, Freshness, Hash, Inval
 use keel_proof::{Era, Header, Height, Proof, RingId, ServerId, Time, Verified, Version};
 use keel_wire::Message;
 use keel_wire::consensus::ToConsensus;
-use keel_wire::reads::{self, Span, ToReads};
+use keel_wire::reads::{self, Span, ToReads, WATCH_BEAT};
 use keel_wire::reply::{Declined, Reply};
 
 use super::denials::{Denial, Denials};
@@ -61,6 +61,7 @@ pub(crate) struct Read {
     cached: CachedParts,
     /// Whether the read is fresh, or its floor is [unpushed](super::unpushed).
     is_for_member: bool,
+    was_asked: bool,
     /// The members that have been shown the floor's certificate.
     shown: Vec<ServerId>,
     pub(super) denials: Denials,
@@ -131,6 +132,7 @@ impl Read {
             nonce,
             cached,
             is_for_member,
+            was_asked: false,
             shown: Vec::new(),
             denials: Denials::default(),
         })
@@ -197,6 +199,9 @@ impl Read {
         self.check_range(ctx, header)?;
         let age = age_of(ctx, header, is_fresh);
         let proof = proof_of(&visited, &past);
+        if self.nonce.is_none() {
+            ctx.cluster_view.route(self.ring, false).0.busy.note(header);
+        }
         let ring = ctx.cluster_view.ring(self.ring);
         let is_from_member = ring.committee().member(server).is_ok();
         if !is_from_member {
@@ -395,6 +400,14 @@ impl Question for Read {
 
     fn is_for_member(&self) -> bool {
         self.is_for_member
+    }
+
+    /// Only the first server may hold a watcher's read, and only if there is time to try others.
+    fn hold(&mut self, ctx: &Ctx) -> Duration {
+        let Query::Feed(query) = &mut self.query else { return Duration::ZERO };
+        let is_first = !std::mem::replace(&mut self.was_asked, true);
+        query.may_wait &= is_first && ctx.deadline.since(ctx.now.instant) >= 3 * WATCH_BEAT;
+        if query.may_wait { WATCH_BEAT } else { Duration::ZERO }
     }
 
     fn message(&mut self, ctx: &Ctx, patience: Duration) -> Message {

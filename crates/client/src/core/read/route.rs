@@ -8,6 +8,8 @@
 //! read is late, it goes to another member, since the site's secondaries get their blocks from the member that was late.
 //! That does not follow if no connection to it has opened, as behind a firewall that lets users reach only secondaries.
 //!
+//! Away from a [`Busy`] ring's home, any small read begins at the site's member.
+//!
 //! When the secondaries that follow the ring fail, the site's member serves the reads, but only briefly. Then the
 //! reads go to a spare secondary, which makes that secondary start to follow the ring.
 //!
@@ -23,11 +25,12 @@ use std::time::Duration;
 use keel_machine::{Instant, PeerHealth};
 use keel_proof::{Committee, Directory, Hash, Placement, PublicKey, RingId, ServerId, SiteId};
 
+use super::busy::Busy;
 use super::spread::Spread;
 use crate::core::lateness::Slack;
 use crate::core::servers::Servers;
 
-/// How long the followers must have been unfit before a spare is used. A spare has to copy the ring's state, which
+/// How long the followers must have been unfit before a spare is used. A spare's cache is cold, so that
 /// is not worthwhile for a restart or a slow moment.
 const USE_SPARE_AFTER: Duration = Duration::from_secs(2);
 /// How many of the followers at the reader's own site are tried before going further.
@@ -41,6 +44,9 @@ pub(crate) struct Route {
     candidates: Vec<Candidate>,
     /// How many of the first candidates are at the reader's site.
     local: usize,
+    /// Whether the ring is a project's, and has its home at another site.
+    is_away: bool,
+    pub busy: Busy,
     slack: Slack,
     /// Since when no follower at the reader's site has been fit to ask.
     followers_unfit_since: Option<Instant>,
@@ -104,6 +110,8 @@ impl Route {
         let mut route = Self {
             candidates: Vec::new(),
             local: 0,
+            is_away: committee.ring != RingId::CATALOG && committee.members[0].site != from,
+            busy: Busy::default(),
             slack: Slack::for_reads(fresh),
             followers_unfit_since: None,
             spread,
@@ -213,7 +221,11 @@ impl Route {
     /// The index of the site's member, if the read should begin there.
     fn wanted_member(&self, now: Instant, servers: &Servers, urgency: Urgency) -> Option<usize> {
         let is_wanted = |it: &Candidate| it.kind == Kind::Member && !servers.crowded.contains(now, it.server);
-        urgency.is_for_member.then(|| self.candidates[..self.local].iter().position(is_wanted))?
+        if urgency.is_for_member || self.is_away && self.busy.is_busy() && !urgency.is_bulk {
+            self.candidates[..self.local].iter().position(is_wanted)
+        } else {
+            None
+        }
     }
 
     /// Takes one more local secondary into use, if [`Spread`] says so.
@@ -308,6 +320,12 @@ impl Route {
         }
         self.slack.observe(excess);
         Some((excess, excess <= allowed))
+    }
+
+    pub fn answered_held(&mut self, server: ServerId, asked: Instant) {
+        if let Some(candidate) = self.candidate(server) {
+            candidate.peer_health.answered(asked);
+        }
     }
 
     fn candidate(&mut self, server: ServerId) -> Option<&mut Candidate> {

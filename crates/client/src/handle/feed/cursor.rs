@@ -23,6 +23,14 @@ impl Cursor {
         (here.and_then(|(_, position)| *position), next.map(|(start, _)| start.clone()))
     }
 
+    /// Each stretch, as [`Self::at`] gives it, with its first path.
+    pub fn stretches(&self) -> impl Iterator<Item = (String, Option<Position>, Option<String>)> + '_ {
+        self.0.keys().map(|start| {
+            let (position, end) = self.at(start);
+            (start.clone(), position, end)
+        })
+    }
+
     /// Moves the paths from `start` up to `end`, which are all in one stretch, to this position.
     pub fn advance(&mut self, start: String, end: Option<String>, position: Option<Position>) {
         if let Some(end) = end {

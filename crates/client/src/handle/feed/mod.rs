@@ -1,26 +1,30 @@
-//! Following the changes to the files under a prefix (rules Y1 and Y2).
+//! Following the changes to the files under a prefix (rules Y1 to Y3).
 //!
-//! A *round* asks each ring that has some of those files what has changed since the cursor.
+//! A *round* asks each ring that has some of those files what has changed since the cursor. While rounds find nothing, a
+//! *vigil* takes their place: one fresh read of each ring, which the server holds until there is news or its beat comes.
 
 pub(crate) mod cursor;
 
 use std::collections::BTreeMap;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::state::{FeedPage, FeedQuery, Mark, Position};
 use keel_proof::{Found, Height, Invalid, Key, KeyRange, ProjectId, Query, Ruleset, Version};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::User;
 use crate::{Certified, Error, Recency};
 use cursor::Cursor;
 
-/// The pause between two rounds. One that finds nothing costs a read at the user's own site.
+/// The pause between two rounds.
 const PAUSE: Duration = Duration::from_millis(200);
 
-/// How often a round is fresh, which is the longest that a lying server can hold a change back.
+/// How often a round is fresh, so that no lying server can hold a change back for long. A vigil takes as long.
 const FRESH_EVERY: Duration = Duration::from_secs(2);
 
 const HISTORIES_AT_ONCE: usize = 32;
@@ -39,6 +43,21 @@ pub struct Feed {
     stretch: Option<Stretch>,
     /// The heights of the versions that were given though they are past the cursor, since they came on a later page.
     early: BTreeMap<String, Height>,
+    /// Whether the last round, or the vigil since, found nothing.
+    is_quiet: bool,
+    /// Whether the last vigil was brief. After two such the server does not hold reads, and plain rounds are cheaper.
+    was_brief: bool,
+    polls_until: Instant,
+    /// The lock is only so that a feed may be shared.
+    vigil: Mutex<Option<BoxFuture<'static, Vigil>>>,
+}
+
+/// How a vigil ends.
+enum Vigil {
+    /// Nothing had changed at this moment.
+    Quiet(Instant),
+    News,
+    Failed,
 }
 
 /// A stretch whose first page has been read.
@@ -73,6 +92,10 @@ impl Feed {
             last_fresh: Instant::now(),
             stretch: None,
             early: BTreeMap::new(),
+            is_quiet: false,
+            was_brief: false,
+            polls_until: Instant::now(),
+            vigil: Mutex::default(),
         }
     }
 
@@ -106,16 +129,35 @@ impl Feed {
         cursor.to_text(&self.prefix)
     }
 
-    /// Pauses, and then begins the next round if the last has ended.
+    /// Pauses, and then begins the next round if the last has ended and there may be news.
     pub async fn pause(&mut self) {
-        sleep(PAUSE).await;
-        self.begin_round(self.last_fresh.elapsed() >= FRESH_EVERY);
+        if self.from.is_some() || !self.is_quiet || Instant::now() < self.polls_until {
+            sleep(PAUSE).await;
+            return self.begin_round(self.last_fresh.elapsed() >= FRESH_EVERY);
+        }
+        let end = Instant::now() + PAUSE;
+        let vigil = self.vigil.get_mut().unwrap_or_else(PoisonError::into_inner);
+        let kept = vigil.get_or_insert_with(|| keep_vigil(self.user.clone(), &self.prefix, &self.cursor));
+        let Ok(ended) = timeout_at(end, kept).await else { return };
+        *vigil = None;
+        match ended {
+            Vigil::Quiet(began) => {
+                let is_brief = began.elapsed() < FRESH_EVERY / 2;
+                if is_brief && self.was_brief {
+                    self.polls_until = Instant::now() + FRESH_EVERY;
+                }
+                (self.last_fresh, self.was_brief) = (began, is_brief);
+            }
+            Vigil::News => self.begin_round(self.last_fresh.elapsed() >= 3 * FRESH_EVERY),
+            // The round tells the caller what is wrong.
+            Vigil::Failed => self.begin_round(true),
+        }
     }
 
     /// Begins the next round if the last has ended. A fresh one gives all that was saved before now.
     pub fn begin_round(&mut self, is_fresh: bool) {
         if self.from.is_none() {
-            self.from = Some(String::new());
+            (self.from, self.is_quiet, self.vigil) = (Some(String::new()), true, Mutex::default());
             self.recency = if is_fresh { Recency::Fresh } else { Recency::NEVER_BACKWARD };
             self.last_fresh = if is_fresh { Instant::now() } else { self.last_fresh };
         }
@@ -182,6 +224,7 @@ impl Feed {
             self.early.retain(|path, born| *born > height || !is_inside(path));
             self.cursor.advance(stretch.start, next.clone(), Some(stretch.position));
         }
+        self.is_quiet &= versions.is_empty() && !is_reset;
         self.from = next;
         Changed { versions, reset }
     }
@@ -212,17 +255,9 @@ impl Feed {
         since: Option<Position>,
         recency: Recency,
     ) -> Result<Certified<FeedPage>, Error> {
-        let query = FeedQuery { prefix: self.prefix.clone(), from: from.to_owned(), until, since };
-        let (reading, provenance) =
-            self.user.ask(&query.key(), Query::Feed(query.into()), None, recency).await?;
-        // Versions that are made under those rules have no height.
-        if provenance.certificate.header.ruleset == Ruleset::FIRST {
-            return Err(Error::Invalid(Invalid::Malformed(
-                "the ring has no feed until its servers are upgraded",
-            )));
-        }
-        let Found::Feed(page) = reading.found else { unreachable!("changes were looked up") };
-        Ok(provenance.with(page))
+        let query =
+            FeedQuery { prefix: self.prefix.clone(), from: from.to_owned(), until, since, may_wait: false };
+        ask(&self.user, query, recency).await
     }
 
     /// The versions of a file up to `latest` that have not been given yet, oldest first.
@@ -249,4 +284,39 @@ impl Feed {
         }
         Ok(news.into_iter().rev().map(|version| (path.clone(), version)).collect())
     }
+}
+
+/// Asks about every stretch at once, and ends at the first news.
+fn keep_vigil(user: User, prefix: &Key, cursor: &Cursor) -> BoxFuture<'static, Vigil> {
+    let query =
+        |(from, since, until)| FeedQuery { prefix: prefix.clone(), from, until, since, may_wait: true };
+    let queries = Vec::from_iter(cursor.stretches().map(query));
+    async move {
+        let (began, user) = (Instant::now(), &user);
+        let mut answers = FuturesUnordered::from_iter(queries.into_iter().map(|query| async move {
+            let page = ask(user, query.clone(), Recency::Fresh).await?;
+            Ok::<_, Error>(page.is_empty_for(&page.certificate.header, &query))
+        }));
+        while let Some(is_empty) = answers.next().await {
+            match is_empty {
+                Ok(true) => {}
+                Ok(false) => return Vigil::News,
+                Err(_) => return Vigil::Failed,
+            }
+        }
+        Vigil::Quiet(began)
+    }
+    .boxed()
+}
+
+async fn ask(user: &User, query: FeedQuery, recency: Recency) -> Result<Certified<FeedPage>, Error> {
+    let (reading, provenance) = user.ask(&query.key(), Query::Feed(query.into()), None, recency).await?;
+    // Versions that are made under those rules have no height.
+    if provenance.certificate.header.ruleset == Ruleset::FIRST {
+        return Err(Error::Invalid(Invalid::Malformed(
+            "the ring has no feed until its servers are upgraded",
+        )));
+    }
+    let Found::Feed(page) = reading.found else { unreachable!("changes were looked up") };
+    Ok(provenance.with(page))
 }

@@ -144,8 +144,12 @@ impl Messages {
             }
             FloodKind::Attests => Message::Consensus(ToConsensus::Attest { ring, nonce: self.unique() }),
             FloodKind::Follows => {
-                let message =
-                    ToMirror::Follow { held: Some(Height(self.tag().0 % 1000)), mend: true, idle: true };
+                let message = ToMirror::Follow {
+                    held: Some(Height(self.tag().0 % 1000)),
+                    mend: true,
+                    idle: true,
+                    wish: keel_wire::reads::Wish::EVERYTHING,
+                };
                 let ring = if self.directory.servers[&me].role == Role::Primary {
                     RingId::CATALOG
                 } else {

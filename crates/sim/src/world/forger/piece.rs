@@ -23,7 +23,7 @@ use keel_wire::consensus::{
     Vote,
 };
 use keel_wire::outcomes::Outcomes;
-use keel_wire::reads::Floor;
+use keel_wire::reads::{Fetch, Floor, Pace, Share, Wanted, Wish};
 use keel_wire::reads::{Held, Purpose, Push, Read, Span, Tip, ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
@@ -161,7 +161,7 @@ kinds! {
         GetKept(tag, since),
     }
     ToMirror {
-        Follow { held, mend, idle },
+        Follow { held, mend, idle, wish },
         Push(push),
         Compare(epoch),
         Compared(tip),
@@ -173,6 +173,8 @@ kinds! {
         Chunks(purpose, chunks),
         Hurry(height),
         Farewell,
+        Fetch(fetch),
+        Fetched { number, purpose, nodes },
     }
     ToChunks {
         Upload(uploader, step),
@@ -207,6 +209,8 @@ kinds! {
 }
 
 structures! {
+    Fetch { number, purpose, root, wanted }
+    Wish { share, pace }
     Answer { epoch_changes, certificate, proof }
     ReplyTo { tag, ring, epoch, mark }
     Challenge { ring, chunk, offset, saved, is_doubted }
@@ -229,6 +233,7 @@ structures! {
 }
 
 wholes! {
+    Pace, Share, Wanted,
     bool, u8, u16, u32, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
     Height, Holdings, Order, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
     Errand, keel_wire::Inline, keel_proof::LayoutProof, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,

@@ -49,7 +49,7 @@ impl Followed {
     pub async fn look(&mut self) -> Result<()> {
         if self.waiting.is_empty() {
             self.feed.pause().await;
-            self.begin_round(false);
+            self.note_round(false);
             self.read_round().await?;
         }
         if !self.waiting.is_empty() {
@@ -74,6 +74,10 @@ impl Followed {
 
     fn begin_round(&mut self, is_fresh: bool) {
         self.feed.begin_round(is_fresh);
+        self.note_round(is_fresh);
+    }
+
+    fn note_round(&mut self, is_fresh: bool) {
         if self.round.has_ended {
             let finds_all_until = if is_fresh { Some(self.latest) } else { None };
             self.round = FeedRound { pages: 0, finds_all_until, has_ended: false };

@@ -1,0 +1,234 @@
+//! Rule Q10: a secondary takes headers, and fetches the nodes that it lacks.
+
+use keel_machine::Disk;
+use keel_proof::content::ChunkId;
+use keel_proof::map::each_hash;
+use keel_proof::*;
+use keel_wire::Tag;
+use keel_wire::reads::{Purpose, Span, ToMirror, ToReads};
+use keel_wire::reply::Reply;
+
+use crate::copying::with_files_and;
+use crate::ring::key;
+use crate::world::{HOME, MEMBERLESS, RING, World, between_mirrors, ms};
+
+fn fetches(world: &World, server: ServerId) -> usize {
+    let is_fetch = |sent: &ToMirror| matches!(sent, ToMirror::Fetch(it) if it.purpose == Purpose::Read);
+    world.traffic().filter(|(from, _, sent)| *from == server && is_fetch(sent)).count()
+}
+
+fn blocks_pushed_to(world: &World, server: ServerId) -> usize {
+    let count = |(_, to, sent): (_, _, &ToMirror)| match sent {
+        ToMirror::Push(push) if to == server => push.blocks.len(),
+        _ => 0,
+    };
+    world.traffic().map(count).sum()
+}
+
+fn hold_back_fills(world: &mut World) {
+    world.meddler = Box::new(|_, _, message| match between_mirrors(message) {
+        Some(ToMirror::Fetched { purpose: Purpose::Stream, .. }) => None,
+        _ => Some(ms(0)),
+    });
+}
+
+/// The certificate that this server would show to a recovery.
+fn shown(world: &mut World, server: ServerId) -> Option<Height> {
+    let tag = world.reading("").tag;
+    world.ask(server, ToReads::GetStatus(tag));
+    let Reply::Holdings(holdings) = world.reply(tag) else { panic!() };
+    Some(holdings.rings.into_iter().find(|held| held.ring == RING)?.certificate?.header.height)
+}
+
+fn has_stored_a_whole_map(world: &World, server: ServerId) -> bool {
+    let disk = &world.disks[&server];
+    let root = disk.checkpoints.lock().unwrap()[&RING].state.root();
+    each_hash(&*disk.nodes(RING), root, |hash| assert!(disk.nodes(RING).node(hash).is_ok())).is_ok()
+}
+
+#[test]
+fn a_secondary_that_was_never_asked_answers_its_first_read_with_one_fetch() {
+    let mut world = with_files_and(12);
+    let spare = world.ranked(HOME)[11];
+    let began = world.now().instant;
+    assert_eq!(world.cat(spare, "file 7"), b"7");
+    assert!(world.now().instant.since(began) < ms(50));
+    world.run_busy(ms(3000));
+    assert_eq!((fetches(&world, spare), blocks_pushed_to(&world, spare)), (1, 0));
+    assert!(world.disks[&spare].map(RING).len() < 12);
+    let members = world.ring.members();
+    let asks_a_member = |(_, to, sent): (_, _, &ToMirror)| {
+        members.contains(&to) && matches!(sent, ToMirror::Fetch(it) if it.purpose == Purpose::Read)
+    };
+    assert!(!world.traffic().any(asks_a_member), "the site's keeper has the nodes");
+}
+
+#[test]
+fn only_one_secondary_a_site_replays_an_unread_ring_and_seldom() {
+    let mut world = with_files_and(4);
+    world.sent.clear();
+    world.run_busy(ms(4000));
+    let ranked = world.ranked(HOME);
+    assert_eq!(
+        Vec::from_iter(ranked.iter().map(|it| blocks_pushed_to(&world, *it) > 0)),
+        [true, false, false, false]
+    );
+    let pushes =
+        world.traffic().filter(|(_, to, sent)| *to == ranked[0] && matches!(sent, ToMirror::Push(_)));
+    assert!(pushes.count() <= 12);
+
+    // Neither the first reader nor a change of rights waits for that.
+    for number in 0..4u8 {
+        world.run(ms(25_000));
+        world.run_busy(ms(100 + 150 * u64::from(number)));
+        world.share_with(key("reader", number.into()).public());
+        let height = world.ring.height();
+        world.run(ms(60));
+        assert!(shown(&mut world, ranked[0]) >= Some(height));
+        world.run_busy(ms(100));
+        world.save("a", &[number]);
+        assert_eq!(world.cat(ranked[1], "a"), [number]);
+    }
+}
+
+#[test]
+fn a_much_read_ring_is_replayed_on_the_few_nodes_that_its_saves_touch() {
+    for (site, rank) in [(HOME, 3), (MEMBERLESS, 0)] {
+        let mut world = with_files_and(4);
+        let server = world.ranked(site)[rank];
+        hold_back_fills(&mut world);
+        world.wipe(server);
+        world.run(ms(300));
+        world.heat(&[server]);
+        world.run_busy(ms(3000));
+        world.sent.clear();
+        world.notices.clear();
+        world.run_busy(ms(2000));
+        world.save("file 500", b"new");
+        world.run(ms(500));
+        assert_eq!(world.cat(server, "file 500"), b"new");
+        assert!(fetches(&world, server) <= 6, "{} fetches", fetches(&world, server));
+        assert_eq!(world.skips(server), 0);
+        assert!(world.disks[&server].map(RING).len() < 70);
+    }
+}
+
+#[test]
+fn a_keeper_that_was_away_has_every_change_before_it_shows_a_later_header_to_a_recovery() {
+    let mut world = with_files_and(1);
+    let keeper = world.ranked(MEMBERLESS)[0];
+    let before = shown(&mut world, keeper);
+    world.meddler = Box::new(move |_, to, _| (to != keeper).then_some(ms(0)));
+    world.save("file 9", b"changed");
+    world.run(ms(20_000));
+    hold_back_fills(&mut world);
+    world.run(ms(2000));
+    assert!(world.is_current(keeper));
+    assert!(before.is_some() && shown(&mut world, keeper) == before);
+
+    world.silence(&[]);
+    let height = world.ring.height();
+    world.run(ms(15_000));
+    assert!(shown(&mut world, keeper) > Some(height) && has_stored_a_whole_map(&world, keeper));
+}
+
+#[test]
+fn the_second_follower_takes_over_from_a_keeper_that_has_stopped() {
+    let mut world = with_files_and(4);
+    let [first, second, ..] = world.ranked(HOME)[..] else { unreachable!() };
+    assert!(shown(&mut world, first).is_some() && shown(&mut world, second).is_none());
+    world.silence(&[first]);
+    world.run_busy(ms(5000));
+    assert!(shown(&mut world, second).is_some() && has_stored_a_whole_map(&world, second));
+}
+
+#[test]
+fn a_site_with_no_member_that_is_cut_off_reads_what_it_has_read_and_knows_every_name() {
+    let mut world = with_files_and(4);
+    let ranked = world.ranked(MEMBERLESS);
+    ranked.iter().for_each(|server| world.wipe(*server));
+    world.run_busy(ms(3000));
+    assert_eq!(world.cat(ranked[1], "file 7"), b"7");
+    world.run_busy(ms(3000));
+    let here = ranked.clone();
+    world.meddler =
+        Box::new(move |from, to, _| (here.contains(&from) == here.contains(&to)).then_some(ms(0)));
+    world.run(ms(40_000));
+    for server in ranked {
+        assert_eq!(world.cat(server, "file 7"), b"7");
+        let read = keel_wire::reads::Read { span: None, ..world.reading("file 900") };
+        assert!(matches!(world.read(server, &read), Reply::Answer { .. }));
+    }
+}
+
+#[test]
+fn a_site_whose_member_has_died_goes_on_reading() {
+    let mut world = with_files_and(4);
+    let ranked = world.ranked(HOME);
+    world.silence(&[ServerId(0)]);
+    world.run_busy(ms(3000));
+    world.save("file 7", b"later");
+    world.run(ms(100));
+    for server in ranked {
+        assert_eq!(world.cat(server, "file 7"), b"later");
+    }
+}
+
+#[test]
+fn forged_nodes_are_neither_served_nor_stored_and_their_sender_is_left() {
+    let mut world = with_files_and(4);
+    let [liar, server, ..] = world.ranked(HOME)[..] else { unreachable!() };
+    world.meddler = Box::new(move |from, _, message| {
+        if let Some(ToMirror::Fetched { nodes, .. }) = between_mirrors(message).filter(|_| from == liar) {
+            for node in nodes {
+                let mut bytes = node.to_vec();
+                *bytes.last_mut().unwrap() ^= 1;
+                *node = bytes.into();
+            }
+        }
+        Some(ms(0))
+    });
+    for _ in 0..3 {
+        assert!(world.disks[&server].map(RING).is_empty());
+        assert_eq!(world.served(server), None);
+    }
+    world.run(ms(100));
+    assert_eq!(world.cat(server, "file 7"), b"7");
+}
+
+#[test]
+fn a_cache_that_holds_no_node_gives_a_stranger_nothing_and_a_reader_her_chunk() {
+    let mut world = with_files_and(4);
+    let stranger = world.delegation(&key("stranger", 0));
+    let chunk = ChunkId { project: world.project, hash: Hash::of_bytes(b"7") };
+    let [_, first, second, third] = world.ranked(HOME)[..] else { unreachable!() };
+    let read = keel_wire::reads::Read { delegation: stranger, ..world.reading("file 7") };
+    let Reply::Denied { answer, .. } = world.read(first, &read) else { panic!() };
+    assert_eq!(answer.proof, Proof::default());
+
+    let span = Span { start: 0, end: 1 };
+    world
+        .ask(second, ToReads::ReadChunk { tag: Tag(1 << 40), delegation: stranger, ring: RING, chunk, span });
+    assert!(matches!(world.reply(Tag(1 << 40)), Reply::Denied { .. }));
+    let delegation = world.delegation(&key("owner", 0));
+    world.ask(third, ToReads::ReadChunk { tag: Tag(1 << 41), delegation, ring: RING, chunk, span });
+    assert!(matches!(world.reply(Tag(1 << 41)), Reply::Slice(_)));
+}
+
+#[test]
+fn a_right_that_ends_under_skipped_blocks_ends_at_the_cache() {
+    let mut world = with_files_and(4);
+    let (server, reader) = (world.ranked(HOME)[2], key("reader", 0));
+    world.share_with(reader.public());
+    let read = |world: &mut World| {
+        world.run(ms(100));
+        let read =
+            keel_wire::reads::Read { delegation: world.delegation(&reader), ..world.reading("file 7") };
+        world.read(server, &read)
+    };
+    assert!(matches!(read(&mut world), Reply::Answer { .. }));
+    let entry =
+        world.entry(&key("owner", 0), world.file(""), Op::Share { grants: [(reader.public(), None)].into() });
+    world.certify(vec![entry]);
+    assert!(matches!(read(&mut world), Reply::Denied { .. }));
+}
