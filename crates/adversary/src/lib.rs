@@ -69,6 +69,10 @@ pub enum Attack {
     SlowRelay { delay: Duration },
     /// Changes a byte of some messages, for decoders and checks that no other attack reaches.
     Mutate,
+    /// Says that it is never late, and never resigns.
+    FeignHealth,
+    /// Says that it is very late, and that every leader is silent.
+    FeignSickness,
 }
 
 /// One attack by one server.

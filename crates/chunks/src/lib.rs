@@ -173,6 +173,7 @@ impl ChunkServer {
             | Event::Tick(_)
             | Event::Stamps(_)
             | Event::Hurry
+            | Event::Closed(_)
             | Event::Stop => {}
             Event::Doubts(_)
             | Event::Damaged(_)

@@ -11,13 +11,14 @@ use keel_machine::{
     Action, Context, Instant, Link, Notice, Now, Peer, Prefetcher, Provenance, RareEvent, Tick, Write,
 };
 use keel_proof::{Hash, Invalid, OfferedKey, RingId, ServerId, encode};
-use keel_wire::consensus::{Echo, ToConsensus, ToMember};
-use keel_wire::reply::Reply;
+use keel_wire::consensus::{Pulse, ToConsensus, ToMember};
+use keel_wire::reads::ToReads;
+use keel_wire::reply::{CarriedVote, Reply};
 use keel_wire::{Message, Tag};
 
 use crate::blocks::orphans::ORPHAN_BYTES;
 use crate::fences::Fences;
-use crate::pacemaker::{MeasuredDelay, Throughput};
+use crate::pacemaker::{MeasuredDelay, Throughput, Vitals};
 use crate::rate::FairRate;
 use crate::signer::batch_signer::BatchSigner;
 use crate::signer::keyring::Keyring;
@@ -53,6 +54,7 @@ pub(crate) struct Ctx<'a> {
     pub fences: &'a mut Fences,
     pub delay: &'a mut MeasuredDelay,
     pub throughput: &'a mut Throughput,
+    pub vitals: &'a mut Vitals,
     pub liars: &'a mut BanList,
     pub suspects: &'a mut BanList,
     pub tick: Tick,
@@ -75,6 +77,7 @@ pub(crate) struct Shared {
     fences: Fences,
     pub delay: MeasuredDelay,
     throughput: Throughput,
+    pub vitals: Vitals,
     /// The servers that were lately caught lying, in any ring.
     liars: BanList,
     /// The servers that we have lately complained of as leaders, in any ring.
@@ -105,6 +108,7 @@ impl Shared {
             fences,
             delay: MeasuredDelay::default(),
             throughput: Throughput::default(),
+            vitals: Vitals::default(),
             liars: BanList::default(),
             suspects: BanList::default(),
             tick: Tick::default(),
@@ -128,6 +132,7 @@ impl Shared {
             fences: &mut self.fences,
             delay: &mut self.delay,
             throughput: &mut self.throughput,
+            vitals: &mut self.vitals,
             liars: &mut self.liars,
             suspects: &mut self.suspects,
             tick: self.tick,
@@ -144,10 +149,11 @@ impl Shared {
         }
     }
 
-    /// Measures the round trip to a server from its heartbeat.
-    pub fn time_echo(&mut self, now: Instant, from: ServerId, echo: Echo) {
+    /// Notes what a server's heartbeat says of it, and measures the round trip.
+    pub fn on_pulse(&mut self, now: Instant, from: ServerId, pulse: Pulse) {
+        self.vitals.on_pulse(from, pulse);
         if let Some(delay) = delay_to(&self.context, from) {
-            self.delay.hear(now, from, echo, delay * 2);
+            self.delay.hear(now, from, pulse, delay * 2);
         }
     }
 
@@ -162,6 +168,12 @@ impl Shared {
 impl Ctx<'_> {
     pub fn instant(&self) -> Instant {
         self.now.instant
+    }
+
+    /// Whether our loop is so full that our own work makes us late. Another leader's would be as full, so that is no reason
+    /// to lose the lead (rules L11 and L12).
+    pub fn is_overloaded(&self) -> bool {
+        self.tick.busy_percent >= 80
     }
 
     /// The configured delay to another server, one way.
@@ -205,7 +217,15 @@ impl Ctx<'_> {
     }
 
     pub fn reply(&mut self, link: Link, tag: Tag, reply: Reply) {
-        self.out.push(Action::Send(Peer::Client(link), Message::Reply(tag, reply)));
+        match (link.courier(), reply) {
+            (None, reply) => self.out.push(Action::Send(Peer::Client(link), Message::Reply(tag, reply))),
+            (Some(courier), Reply::Vote { view, header, batch_signature, proof }) => {
+                let vote = CarriedVote { voter: self.context.me, view, header, batch_signature, proof };
+                self.out
+                    .push(Action::Send(Peer::Server(courier), Message::Reads(ToReads::Carried(tag, vote))));
+            }
+            (Some(_), _) => {}
+        }
     }
 
     pub fn rare(&mut self, ring: RingId, what: RareEvent) {

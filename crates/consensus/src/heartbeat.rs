@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use keel_machine::{Action, Peer};
 use keel_proof::{Hash, ServerId};
 use keel_wire::Message;
-use keel_wire::consensus::{Progress, ToConsensus, ToMember};
+use keel_wire::consensus::{Progress, Pulse, ToConsensus, ToMember};
 
 use crate::ctx::Ctx;
+use crate::replica::Replica;
 use crate::replicas::{Replicas, Source};
 
 pub(crate) fn send(ctx: &mut Ctx, replicas: &Replicas) {
@@ -18,10 +19,28 @@ pub(crate) fn send(ctx: &mut Ctx, replicas: &Replicas) {
             .audience(ctx.instant())
             .for_each(|server| heartbeats.entry(server).or_default().push(progress));
     }
+    let led = replicas.iter().filter(|replica| !ctx.is_overloaded() && replica.owes_a_pulse(ctx.now.instant));
+    ctx.vitals.pulsed = led.flat_map(Replica::others).collect();
     for (server, rings) in heartbeats {
-        let heartbeat = ToConsensus::Heartbeat(rings, ctx.delay.echo_for(ctx.instant(), server));
-        ctx.out.push(Action::Send(Peer::Server(server), Message::Consensus(heartbeat)));
+        send_to(ctx, server, rings);
     }
+}
+
+/// Sends the pulses that the last heartbeats promised.
+pub(crate) fn pulse(ctx: &mut Ctx) {
+    for server in ctx.vitals.pulsed.clone() {
+        send_to(ctx, server, Vec::new());
+    }
+}
+
+fn send_to(ctx: &mut Ctx, server: ServerId, rings: Vec<Progress>) {
+    let pulse = Pulse {
+        lateness_us: ctx.vitals.own_lateness().as_micros() as u32,
+        is_quick: ctx.vitals.pulsed.contains(&server),
+        ..ctx.delay.echo_for(ctx.instant(), server)
+    };
+    ctx.out
+        .push(Action::Send(Peer::Server(server), Message::Consensus(ToConsensus::Heartbeat(rings, pulse))));
 }
 
 /// Passes a heartbeat to each of its rings. A heartbeat for a ring that we do not know opens a replica, which is

@@ -252,6 +252,11 @@ impl Consensus {
                 let reply = apply_order(ctx, &mut self.replicas, *instruction, &self.doubts);
                 ctx.reply(link, tag, reply);
             }
+            (Peer::Server(courier), ToConsensus::Carried { reply_to, request, update }) => {
+                self.replicas.visit(reply_to.ring, |replica| {
+                    replica.on_carried(ctx, courier, reply_to, request, update)
+                });
+            }
             (Peer::Server(_), ToConsensus::Attest { ring, nonce }) => {
                 self.replicas.visit(ring, |replica| replica.attest(ctx, from, nonce));
             }
@@ -277,9 +282,9 @@ impl Consensus {
                 self.replicas
                     .visit(ring, |replica| replica.on_followed(ctx, server, nonce, tip, reservation));
             }
-            (Peer::Server(server), ToConsensus::Heartbeat(rings, echo)) => {
+            (Peer::Server(server), ToConsensus::Heartbeat(rings, pulse)) => {
                 heartbeat::hear(ctx, &mut self.replicas, server, rings);
-                self.shared.time_echo(now.instant, server, echo);
+                self.shared.on_pulse(now.instant, server, pulse);
             }
             // Admission refuses every other pair.
             _ => {}
@@ -319,6 +324,10 @@ impl Consensus {
                 self.replicas.count_votes(ctx);
                 self.start_child_rings(now, out);
                 self.replicas.propose(&mut self.shared.ctx(now, out));
+            }
+            Event::Closed(server) => {
+                ctx.vitals.on_closed(now.instant, server);
+                self.replicas.iter_mut().for_each(|replica| replica.on_closed(now.instant, server));
             }
             Event::Stop => {
                 self.replicas.iter_mut().for_each(Replica::step_down);
@@ -407,7 +416,14 @@ impl Consensus {
         } else if self.stop_at.take_if(|at| *at <= now.instant).is_some() {
             ctx.out.push(Action::Notice(Notice::SteppedDown));
         }
-        self.timers.run(now)
+        let is_beat = self.timers.run(now);
+        if is_beat {
+            let stall = self.timers.take_stall();
+            ctx.vitals.on_own_beat(if ctx.is_overloaded() { Duration::ZERO } else { stall });
+        } else {
+            heartbeat::pulse(ctx);
+        }
+        is_beat
     }
 
     fn start_child_rings(&mut self, now: Now, out: &mut Vec<Action>) {
@@ -421,6 +437,7 @@ impl Consensus {
         let was_in_doubt = self.clock.is_in_doubt();
         self.clock.review(self.replicas.iter().map(Replica::certified_time));
         let now = self.clock.read(reading);
+        self.timers.on_call(now.instant);
         if self.clock.is_in_doubt() && !was_in_doubt {
             self.shared.ctx(now, out).rare(RingId::CATALOG, RareEvent::ClockJumped);
         }
@@ -458,6 +475,9 @@ impl Machine for Consensus {
         self.start(now, out);
         match input {
             Input::Message(from, Message::Consensus(message)) => {
+                if let Peer::Server(server) = from {
+                    self.shared.vitals.on_message(now.instant, server);
+                }
                 self.prefetch_message(now, from, message, out)
             }
             Input::Message(..) => {}
@@ -524,6 +544,7 @@ impl Machine for Consensus {
         });
         if sends_heartbeats {
             heartbeat::send(ctx, &self.replicas);
+            self.timers.is_unsettled |= !ctx.vitals.pulsed.is_empty();
         }
         self.start_child_rings(now, out);
         self.shared.batch_signer.poll(now.instant, self.shared.tick.length(Part::Consensus), out);

@@ -1,7 +1,8 @@
 //! When a server runs its rings' timers, and sends its heartbeats.
 //!
 //! Heartbeats fall on the wall clock's tenths of a second, as empty blocks fall on its seconds, and the timers run with
-//! them. So an idle server wakes once for all three. While any ring is not settled, the timers also run in between.
+//! them. So an idle server wakes once for all three. While any ring is not settled, or a pulse is owed, the timers also run
+//! in between.
 
 use std::time::Duration;
 
@@ -18,11 +19,33 @@ pub(crate) struct Timers {
     next_heartbeat: Instant,
     /// Whether any ring has been found unsettled since the last run.
     pub is_unsettled: bool,
+    /// When the machine was last called. `None` before its first call.
+    last_call: Option<Instant>,
+    /// The longest time without a call since the next heartbeat fell due.
+    stall: Duration,
 }
 
 impl Timers {
     pub fn new(now: Instant) -> Self {
-        Self { last_run: now, next_heartbeat: now, is_unsettled: false }
+        Self {
+            last_run: now,
+            next_heartbeat: now,
+            is_unsettled: false,
+            last_call: None,
+            stall: Duration::ZERO,
+        }
+    }
+
+    /// A loop that is merely full still calls the machine all the time. So a gap between two calls, while a heartbeat is
+    /// due, is time in which the server did not run.
+    pub fn on_call(&mut self, now: Instant) {
+        if let Some(last) = self.last_call.replace(now) {
+            self.stall = self.stall.max(now.since(last.max(self.next_heartbeat)));
+        }
+    }
+
+    pub fn take_stall(&mut self) -> Duration {
+        std::mem::take(&mut self.stall)
     }
 
     pub fn due(&self) -> Instant {

@@ -139,6 +139,8 @@ pub enum Event {
     /// A busy driver to consensus, before a poll: answer and propose now, so that neither waits for the execution of other
     /// leaders' blocks. Without this event, the poll does both.
     Hurry,
+    /// The network to consensus: the connection that brought this server's votes has closed.
+    Closed(ServerId),
 }
 
 #[derive(Clone)]

@@ -21,6 +21,20 @@ pub struct Link {
     pub key: PublicKey,
 }
 
+/// The numbers of connections never come near this.
+const FIRST_COURIER: u64 = 1 << 62;
+
+impl Link {
+    /// Stands for the clients whose updates this secondary carries (rule L13).
+    pub fn through(courier: ServerId) -> Self {
+        Self { number: FIRST_COURIER + u64::from(courier.0), key: PublicKey([0; 32]) }
+    }
+
+    pub fn courier(self) -> Option<ServerId> {
+        Some(ServerId(self.number.checked_sub(FIRST_COURIER)?.try_into().ok()?))
+    }
+}
+
 /// An administrator, an enrolled user, or a user with a right in a project.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct KnownUser {

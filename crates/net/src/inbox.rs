@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keel_machine::admission::Account;
 use keel_machine::{Link, Peer};
+use keel_proof::ServerId;
 use keel_wire::Message;
 
 /// A message that has arrived.
@@ -52,6 +53,9 @@ pub trait Inbox: Send + Sync + 'static {
 
     /// A client's connection closed, after its last message was delivered.
     fn gone(&self, _: Link) {}
+
+    /// The connection that brought this server's votes has ended, and no other has taken its place.
+    fn closed(&self, _: ServerId) {}
 }
 
 /// The simplest inbox, which takes every message at once.

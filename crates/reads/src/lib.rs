@@ -19,6 +19,7 @@
 mod budget;
 mod cache;
 mod chain;
+mod courier;
 mod crowd;
 mod ctx;
 mod follow;

@@ -16,6 +16,7 @@ use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 
+use crate::courier::Courier;
 use crate::ctx::{Ctx, Shared};
 use crate::kept_orders::KeptOrders;
 use crate::layout::{Layout, take_shown};
@@ -48,6 +49,7 @@ pub struct ReadServer {
     has_more_news: bool,
     /// A server that is about to stop takes no new followers, and no pushes.
     stopping: bool,
+    courier: Courier,
     /// Whether this is a stopping secondary that has yet to say that its states are stored.
     is_storing: bool,
 }
@@ -67,6 +69,7 @@ impl ReadServer {
             spent_last: RingId::CATALOG,
             has_more_news: false,
             stopping: false,
+            courier: Courier::default(),
             is_storing: false,
         };
         for snapshot in &recovered.snapshots {
@@ -157,6 +160,8 @@ impl ReadServer {
             | ToReads::Reserve(..)
             | ToReads::Keep(..)
             | ToReads::GetKept(..)
+            | ToReads::Carry { .. }
+            | ToReads::Carried(..)
             | ToReads::ShowLayout(_) => None,
         };
         let ready = match ring.and_then(|ring| self.mirrors.get(ring)) {
@@ -262,6 +267,16 @@ impl ReadServer {
                 let orders = self.kept_orders.since(&self.topology.context.directory, *date);
                 return out.push(Action::Send(from, Message::Reply(*tag, Reply::KeptOrders(orders))));
             }
+            ToReads::Carry { reply_to, update } => {
+                if let (Peer::Client(link), Some(snapshot)) =
+                    (from, self.mirrors.get(&reply_to.ring).and_then(Mirror::served))
+                    && self.topology.stands_in_for_member(snapshot.epoch_chain.committee())
+                {
+                    self.courier.carry(now.instant, snapshot, (link, *reply_to), update.clone(), out);
+                }
+                return;
+            }
+            ToReads::Carried(tag, vote) => return self.courier.on_vote(from, *tag, vote.clone(), out),
             ToReads::ShowLayout(proof) => return self.on_shown_layout(from, proof, out),
             ToReads::GetStatus(tag) => {
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));

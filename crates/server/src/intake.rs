@@ -4,8 +4,9 @@
 use std::sync::Arc;
 
 use keel_machine::admission::{Account, Refusal};
-use keel_machine::{Link, Part, Peer};
+use keel_machine::{Event, Input, Link, Part, Peer};
 use keel_net::{Arrival, Deferred, Inbox};
+use keel_proof::ServerId;
 
 use crate::world::World;
 use keel_machine::inbound::queue::{Content, Payer, Size};
@@ -69,6 +70,11 @@ impl Inbox for Intake {
     fn gone(&self, link: Link) {
         self.0.admission.lock().gone(link);
         self.0.parts.iter().for_each(|inputs| inputs.for_posting().push_gone(link));
+        self.0.parts.wake();
+    }
+
+    fn closed(&self, server: ServerId) {
+        self.0.parts.post(Part::Consensus, Input::Event(Event::Closed(server)));
         self.0.parts.wake();
     }
 }

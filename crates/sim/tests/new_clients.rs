@@ -1,4 +1,4 @@
-//! A client whose connections to other sites are not open yet saves through its own site's member.
+//! A client whose connections to other sites are not open yet saves through its own site's member, or a secondary there.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use keel_adversary::Attack;
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Blob, Condition, Epoch, Outcome, RingId, ServerId};
+use keel_proof::{Blob, Condition, Epoch, Outcome, RingId, ServerId, SiteId};
 use keel_sim::{Ask, Detail, Node, START_TIME, SeededRng, Shape, Sim, key};
 use keel_wire::Message;
 use keel_wire::chunks::{Errand, ToChunks, Transfer};
+use keel_wire::consensus::ToConsensus;
 
 /// A user and a member at one site, which is not the project's home.
 const USER: usize = 2;
@@ -93,4 +94,76 @@ fn a_member_takes_an_errand_once_and_only_from_the_courier_that_a_writer_has_jus
         }
         assert_eq!((receipts.take(), sim.holds(member, project, content.root)), (expected, expected == 1));
     }
+}
+
+/// A cluster, a user at a site with no member, and the secondary there.
+fn site_without_a_member(faults: usize) -> (Sim, usize, ServerId) {
+    let user = 3 * faults + 1;
+    let shape = Shape { memberless: 1, secondaries: vec![SiteId(user as u16)], ..Shape::tolerating(faults) };
+    let mut sim = Sim::new(1, shape, Detail::Nothing);
+    sim.run_for(Duration::from_secs(5));
+    (sim, user, ServerId(user as u32))
+}
+
+#[track_caller]
+fn small_save(sim: &mut Sim, user: usize) -> Duration {
+    let began = sim.now();
+    let call = sim.call(user, Ask::Save(sim.file("a"), vec![1; 4096].into(), Condition::Always));
+    assert!(matches!(call.outcome(), Some(Outcome::Saved(_))), "{:?}", call.ended);
+    sim.now() - began
+}
+
+#[test]
+fn a_save_from_a_site_with_no_member_waits_for_no_connection_to_another_site() {
+    for faults in [1, 2] {
+        let (mut sim, user, courier) = site_without_a_member(faults);
+        let connected = small_save(&mut sim, user);
+        sim.forget_connections(user);
+        sim.lose(move |from, to, _| from == Node::User(user) && to != Node::Server(courier));
+        let took = small_save(&mut sim, user);
+        assert!(took < connected + Duration::from_millis(10), "{took:?}, and {connected:?}");
+        // The client still takes the home for the leader, and the courier knows better.
+        sim.kill(ServerId(1));
+        sim.run_for(Duration::from_secs(5));
+        assert!(small_save(&mut sim, user) < Duration::from_millis(400));
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+/// The simulator's check fails if anybody accuses an honest server.
+#[test]
+fn a_faulty_courier_or_voter_delays_no_save_and_gets_nobody_blamed() {
+    for attack in [Attack::Lie, Attack::Silent, Attack::ReplayOld, Attack::Mutate] {
+        for liar in [ServerId(4), ServerId(3)] {
+            let (mut sim, user, _) = site_without_a_member(1);
+            sim.attack(&[liar], attack);
+            let connected = (0..5).map(|_| small_save(&mut sim, user)).max().unwrap();
+            sim.forget_connections(user);
+            for _ in 0..12 {
+                assert!(
+                    small_save(&mut sim, user) < connected + Duration::from_millis(100),
+                    "{attack:?} by {liar}"
+                );
+            }
+            assert_eq!(sim.check(), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn a_courier_carries_only_the_first_few_saves_of_a_burst() {
+    let (mut sim, user, _) = site_without_a_member(1);
+    let carried = Rc::new(RefCell::new(0));
+    let counted = Rc::clone(&carried);
+    sim.lose(move |_, _, message| {
+        let has_update = matches!(message, Message::Consensus(ToConsensus::Carried { update: Some(_), .. }));
+        *counted.borrow_mut() += usize::from(has_update);
+        false
+    });
+    sim.forget_connections(user);
+    let save = Ask::Save(sim.file("a"), vec![1].into(), Condition::Always);
+    for call in Vec::from_iter((0..20).map(|_| sim.ask(user, save.clone()))) {
+        assert!(sim.wait(call).outcome().is_some());
+    }
+    assert_eq!(carried.take(), 8);
 }

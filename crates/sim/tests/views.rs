@@ -1,5 +1,8 @@
 //! View changes that storms once got stuck in. See `journal/bugs-found.md`.
 
+#[path = "views/sick_leaders.rs"]
+mod sick_leaders;
+
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;

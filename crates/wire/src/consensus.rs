@@ -28,8 +28,8 @@ pub enum ToConsensus {
     /// From another member.
     Member { ring: RingId, epoch: Epoch, message: ToMember },
     /// From another primary, ten times a second: the sender is alive, and this is its progress in the rings that we
-    /// share.
-    Heartbeat(Vec<Progress>, Echo),
+    /// share. One with no rings is only a pulse.
+    Heartbeat(Vec<Progress>, Pulse),
     /// From an operator: report on your seats.
     GetStatus(Tag),
     /// From an operator: carry out this proven order, and report on that seat.
@@ -45,15 +45,18 @@ pub enum ToConsensus {
     GetLayout { tag: Tag, known: Hash, nth: u8 },
     /// From a reader whose floor you are behind: that floor's certificate (rule R4).
     Seen(Certificate),
+    /// From a secondary, for a new client: send me your commit vote for this request. The leader is sent the update too (rule L13).
+    Carried { reply_to: ReplyTo, request: RequestKey, update: Option<Update> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Intent {
     /// Have the update ordered, and answer as for `Await`. A member that does not lead forwards the update at once.
     Order,
-    /// The leader was sent the update too, from this site. Forward it only if the leader does not propose it in time.
-    Witness(SiteId),
-    /// The leader's copy waits for a connection. Forward the update at once, and hold nothing against the leader.
+    /// This leader was sent the update too, from this site. Forward it only if the leader does not propose it in time.
+    /// If another leads, do as for `Forward`.
+    Witness { site: SiteId, leader: ServerId },
+    /// The leader lacks the update. Send it on at once, hold nothing against the leader, and answer as for `Await`.
     Forward,
 }
 
@@ -143,6 +146,8 @@ pub enum ToMember {
         certificate: Certificate,
         proof: Proof,
     },
+    /// The leader is silent, so the sender would rather be in this view, for as long as that lasts (rule L12).
+    Doubt(View),
 }
 
 /// A block with its inline content. There is one blob for each entry, which is empty if the entry has no inline
@@ -216,14 +221,18 @@ pub struct Progress {
     pub is_nearly_full: bool,
 }
 
-/// Clock readings with which two servers time their round trip by their heartbeats. Each clock counts microseconds
-/// from an arbitrary moment.
+/// What a heartbeat says of its sender as a whole. Two servers time their round trip by the clock readings, which count
+/// microseconds from an arbitrary moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Echo {
+pub struct Pulse {
     /// The sender's clock.
     pub mine: u64,
     /// The last reading that the sender got from the receiver, plus the time since it arrived.
     pub yours: Option<u64>,
+    /// How late the sender wakes for its heartbeats, on average (rule L11).
+    pub lateness_us: u32,
+    /// Whether the sender will also send a pulse halfway to its next heartbeat (rule L12).
+    pub is_quick: bool,
 }
 
 impl FullBlock {
@@ -253,6 +262,7 @@ impl ToMember {
             | Self::Have(_)
             | Self::Wanted(_)
             | Self::Starved
+            | Self::Doubt(_)
             | Self::GetPast(_)
             | Self::Past { .. }
             | Self::Evidence(_) => 0,
@@ -263,7 +273,7 @@ impl ToMember {
 impl ToConsensus {
     pub(crate) fn save_content_bytes(&self) -> usize {
         match self {
-            Self::Submit { update, .. } => update.content.len(),
+            Self::Submit { update, .. } | Self::Carried { update: Some(update), .. } => update.content.len(),
             Self::Member { message, .. } => message.save_content_bytes(),
             _ => 0,
         }
@@ -285,6 +295,8 @@ impl ToConsensus {
             }
             Self::Member { message: ToMember::Fetched { .. } | ToMember::Range { .. }, .. } => Lane::Bulk,
             Self::Member { .. } | Self::Attest { .. } | Self::Heartbeat(..) => Lane::Votes,
+            // A courier keeps only this lane open.
+            Self::Carried { .. } => Lane::Votes,
         }
     }
 }

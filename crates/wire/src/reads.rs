@@ -11,6 +11,8 @@ use keel_proof::state::Mark;
 use keel_proof::{Attestation, Blob, Block, Certificate, Delegation, Epoch, Hash, Height, Query, RingId};
 use keel_proof::{EpochChange, Era, Header, ProjectId, ProvenOrder, PublicKey, Time};
 
+use crate::consensus::{ReplyTo, Update};
+use crate::reply::CarriedVote;
 use crate::{Lane, Tag};
 
 /// The most nodes that a read may name as held. That is enough for two paths from the root, in a map of any size.
@@ -65,6 +67,13 @@ pub enum ToReads {
     Keep(Tag, Box<keel_proof::Order>),
     /// From an operator: show the changes of administrators that you have kept, and the revocations from this date on.
     GetKept(Tag, Time),
+    /// From a client whose connections to the members are not open yet: take this update to them (rule L13).
+    Carry {
+        reply_to: ReplyTo,
+        update: Update,
+    },
+    /// From a member to a courier.
+    Carried(Tag, CarriedVote),
 }
 
 /// A client's query, with the conditions that the answer must meet.
@@ -252,7 +261,8 @@ impl ToReads {
             | Self::GetKept(..)
             | Self::ShowLayout(_) => Lane::Batches,
             Self::ReadChunk { .. } => Lane::Bulk,
-            Self::Attested { .. } => Lane::Votes,
+            Self::Carry { .. } => Lane::Batches,
+            Self::Attested { .. } | Self::Carried(..) => Lane::Votes,
             // A reader waits for these, and the bulk lane is tuned for throughput: it may pause, or be full of a copy.
             Self::Mirror { message: ToMirror::Chunks(Purpose::Read, chunks), .. }
                 if chunks

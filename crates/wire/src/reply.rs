@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Slice;
 use keel_proof::{
     Answer, BatchSignature, Certificate, Epoch, EpochChange, Freshness, Hash, Header, ProjectId, Proof,
-    Receipt, RingId, Time, View,
+    Receipt, RingId, ServerId, Time, View,
 };
 
 use crate::outcomes::Outcomes;
@@ -73,6 +73,21 @@ pub enum Reply {
         answer: Answer,
         freshness: Option<Freshness>,
     },
+    /// Advice from a witness: the member that was sent the update as leader no longer leads, and may not answer. The
+    /// outcome's certificate will prove who does.
+    LeaderReplaced,
+    /// From a courier (rule L13).
+    Carried(CarriedVote),
+}
+
+/// A member's [`Reply::Vote`], on its way through a courier.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CarriedVote {
+    pub voter: ServerId,
+    pub view: View,
+    pub header: Box<Header>,
+    pub batch_signature: BatchSignature,
+    pub proof: Proof,
 }
 
 /// A time as messages carry it. One of over 65 s is cut to that.

@@ -27,7 +27,9 @@ pub(super) fn update_in(message: &Message) -> Option<(RingId, &Update)> {
 /// Drops this server's complaints about a leader that it colludes with.
 pub(super) fn drop_complaint_about_accomplice(ctx: &Ctx, message: Message) -> Option<Message> {
     match between_members(&message) {
-        Some((ring, ToMember::Complain(_))) if ctx.led_by_accomplice(ring) => ctx.drop_message(),
+        Some((ring, ToMember::Complain(_) | ToMember::Doubt(_))) if ctx.led_by_accomplice(ring) => {
+            ctx.drop_message()
+        }
         _ => Some(message),
     }
 }

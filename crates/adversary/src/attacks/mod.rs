@@ -7,6 +7,7 @@ mod costly_blocks;
 mod crowd_out;
 mod delay_queue;
 mod equivocate;
+mod false_health;
 mod false_load;
 mod false_rate;
 mod false_sizes;
@@ -43,6 +44,8 @@ pub(crate) fn behaviour(attack: Attack) -> Box<dyn Behaviour> {
         Attack::WithholdCommits => Box::new(withhold::WithholdCommits),
         Attack::Backdate => Box::new(backdate::Backdate),
         Attack::HideStamps => Box::<hide_stamps::HideStamps>::default(),
+        Attack::FeignHealth => Box::new(false_health::FeignHealth),
+        Attack::FeignSickness => Box::new(false_health::FeignSickness),
         Attack::Lie => Box::<lie::Lie>::default(),
         Attack::Mutate => Box::new(mutate::Mutate),
         Attack::Equivocate => Box::<equivocate::Equivocate>::default(),

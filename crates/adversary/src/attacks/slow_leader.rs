@@ -56,7 +56,8 @@ struct Throttle {
 
 impl Behaviour for SlowLeader {
     fn incoming(&mut self, ctx: &mut Ctx, from: Peer, message: Message) -> Option<Message> {
-        if let Message::Consensus(ToConsensus::Submit { reply_to, intent: Intent::Witness(_), .. }) = &message
+        if let Message::Consensus(ToConsensus::Submit { reply_to, intent: Intent::Witness { .. }, .. }) =
+            &message
             && ctx.led_by_accomplice(reply_to.ring)
         {
             return ctx.drop_message();

@@ -46,7 +46,8 @@ impl Stage {
             let (list, key) = match message {
                 Message::Consensus(ToConsensus::Offer { request, .. }) => (&mut sent.offers, request),
                 Message::Consensus(ToConsensus::Submit { update, intent, .. }) => {
-                    let list = if intent == Intent::Order { &mut sent.submits } else { &mut sent.witnesses };
+                    let is_held = matches!(intent, Intent::Witness { .. });
+                    let list = if is_held { &mut sent.witnesses } else { &mut sent.submits };
                     (list, update.entry.signed.request.request_key())
                 }
                 Message::Consensus(ToConsensus::Await { request, early: false, .. }) => {

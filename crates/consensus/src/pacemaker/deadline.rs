@@ -21,6 +21,7 @@ use keel_proof::{RequestKey, ServerId, Time};
 
 use super::delay::Lateness;
 use super::grace::Grace;
+use super::health::Health;
 use super::next_leader::SUSPECTED_FOR;
 use super::peers::SILENCE;
 use super::relay_turns::RelayTurns;
@@ -185,6 +186,10 @@ impl Clocks {
         }
     }
 
+    pub fn delay(&self) -> Duration {
+        self.delay
+    }
+
     pub fn has_certified(&self) -> bool {
         self.last_certified.is_some()
     }
@@ -266,6 +271,8 @@ impl Pacemaker {
         {
             self.complain(ctx, view);
         }
+        let silent_from = self.listen_to_leader(ctx);
+        self.clocks.next_check = self.clocks.next_check.into_iter().chain(silent_from).min();
     }
 
     /// Rule L7. No leader can make progress without a quorum, so a quorum's silence is a delay like any other. While
@@ -320,7 +327,13 @@ impl Pacemaker {
     fn should_resign(&self, ctx: &Ctx, has_quorum: bool) -> bool {
         self.leader() == self.me
             && !self.is_changing_view
-            && (has_quorum && (!ctx.is_proposing || ctx.is_stopping) || self.is_slow_alone(ctx))
+            && (has_quorum && (!ctx.is_proposing || ctx.is_stopping || self.ails(ctx))
+                || self.is_slow_alone(ctx))
+    }
+
+    /// Rule L11.
+    fn ails(&self, ctx: &Ctx) -> bool {
+        self.health_of(ctx, self.me) == Health::Ailing && self.has_a_sound_heir(ctx)
     }
 
     /// Rule L6: whether an honest member complains of us, and we lag far more than the others, so that another would do better.
@@ -340,11 +353,14 @@ impl Pacemaker {
         let missed_duty = self.missed_duty(ctx, requests);
         let is_throttling = self.is_throttling(ctx, requests);
         let is_seconded = self.should_second(ctx.now).then_some(RareEvent::ComplainedWithOthers);
-        let backoff = BACKOFF * (self.clocks.failed_leaders / (self.committee.faults() + 1)) as u32;
         let fault = missed_duty.or(is_throttling.then_some(RareEvent::ComplainedLowThroughput));
-        fault
-            .filter(|_| backoff.is_zero() || self.deadline(self.clocks.view_entered, backoff) < ctx.now)
-            .or(is_seconded)
+        fault.filter(|_| self.judged_from() <= ctx.now).or(is_seconded)
+    }
+
+    /// The leader is not judged before this time, because of our start or the [`BACKOFF`].
+    pub(super) fn judged_from(&self) -> Instant {
+        let backoff = BACKOFF * (self.clocks.failed_leaders / (self.committee.faults() + 1)) as u32;
+        if backoff.is_zero() { self.clocks.started } else { self.deadline(self.clocks.view_entered, backoff) }
     }
 
     /// Rule L4: the deadline of a duty that began at `began`, and takes `cost` on the configured network.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::{Committee, ServerId};
-use keel_wire::consensus::Echo;
+use keel_wire::consensus::Pulse;
 
 /// The least time for which a lateness is remembered, which outlasts the saves that it delayed.
 const MEMORY: Duration = Duration::from_millis(400);
@@ -79,13 +79,13 @@ impl MeasuredDelay {
 
     /// The clock readings for a heartbeat to this peer: our own, and the peer's last reading plus the time since it
     /// arrived. From the second, the peer can compute the round trip.
-    pub fn echo_for(&self, now: Instant, to: ServerId) -> Echo {
+    pub fn echo_for(&self, now: Instant, to: ServerId) -> Pulse {
         let wound_on = |path: &Path| path.heard.0.saturating_add(micros(now.since(path.heard.1)));
-        Echo { mine: micros(now.0), yours: self.paths.get(&to).map(wound_on) }
+        Pulse { mine: micros(now.0), yours: self.paths.get(&to).map(wound_on), ..Pulse::default() }
     }
 
     /// Measures the round trip from a peer's heartbeat. `round_trip` is what the configuration says it should be.
-    pub fn hear(&mut self, now: Instant, from: ServerId, echo: Echo, round_trip: Duration) {
+    pub fn hear(&mut self, now: Instant, from: ServerId, echo: Pulse, round_trip: Duration) {
         let path = self.paths.entry(from).or_default();
         path.heard = (echo.mine, now);
         if let Some(sent) = echo.yours {

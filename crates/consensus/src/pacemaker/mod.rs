@@ -1,11 +1,12 @@
 //! The liveness rules: when a member complains about its leader, which view it asks for, and when it leaves its
-//! view. `docs/inside/leaders.md` states the policy, as rules L1 to L9.
+//! view. `docs/inside/leaders.md` states the policy, as rules L1 to L12.
 //!
 //! The pacemaker cannot touch the vote state, so nothing here affects safety. It is told of each change of view,
 //! and answers with [`Effect`]s.
 //!
 //! - [`deadline`] says what a leader must do, and by when. It uses the [`delay`] that we measure,
 //!   the leader's [`grace`], and the leader's [`throughput`].
+//! - [`silence`] finds a leader that has gone, and [`health`] one that ails. Both go by the servers' [`vitals`].
 //! - [`next_leader`] picks the view to ask for.
 //! - [`view_sync`] counts complaints (rule V1), and keeps the members in one view.
 //! - [`peers`] holds what the other members' heartbeats say.
@@ -13,11 +14,14 @@
 mod deadline;
 mod delay;
 mod grace;
+mod health;
 mod next_leader;
 mod peers;
 mod relay_turns;
+mod silence;
 mod throughput;
 mod view_sync;
+mod vitals;
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
@@ -34,8 +38,10 @@ use self::deadline::Clocks;
 pub(crate) use self::deadline::{Requests, SLACK};
 pub(crate) use self::delay::MeasuredDelay;
 pub(crate) use self::peers::Peers;
+use self::silence::Doubts;
 pub(crate) use self::throughput::{Throughput, is_by_a_writer};
 use self::view_sync::ViewSync;
+pub(crate) use self::vitals::Vitals;
 
 /// The least weight of requests that a member may have guaranteed at a time (rule L2): eight saves of 4 KiB.
 pub(crate) const LEAST_GUARANTEED: usize = 96 * 1024;
@@ -58,6 +64,7 @@ pub(crate) struct Pacemaker {
     /// The weight a second that this ring has lately certified.
     rate: Rate,
     view_sync: ViewSync,
+    doubts: Doubts,
     /// The leaders that were replaced, and should be skipped for a while. The list is our own opinion, and only
     /// affects which view we ask for. So members need not agree on it, and it outlives the epoch.
     deposed: BanList,
@@ -74,6 +81,7 @@ pub(crate) struct Ctx<'a> {
     pub context: &'a Context,
     pub delay: &'a MeasuredDelay,
     pub throughput: &'a Throughput,
+    pub vitals: &'a Vitals,
     /// The servers that were lately caught lying, in any ring.
     pub liars: &'a BanList,
     /// The servers that we have lately complained of as leaders, in any ring.
@@ -93,6 +101,8 @@ pub(crate) struct Ctx<'a> {
 pub(crate) enum Effect {
     /// Tell the other members that we would rather be in this view.
     Complain(View),
+    /// Tell them so, because the leader is silent (rule L12).
+    Doubt(View),
     /// Leave the present view for this one (rule V1).
     EnterView(View),
     /// Send our VIEW-CHANGE or our votes again, since the view has still certified nothing.
@@ -123,6 +133,7 @@ impl Pacemaker {
             clocks: Clocks::new(now),
             rate: Rate::default(),
             view_sync: ViewSync::default(),
+            doubts: Doubts::default(),
             deposed: BanList::default(),
             carried_view: None,
             leader_resigned: false,
@@ -148,6 +159,7 @@ impl Pacemaker {
         self.carried_view = None;
         self.leader_resigned = false;
         self.view_sync.on_epoch();
+        self.doubts = Doubts::default();
         // The epoch may begin under a leader that was deposed. That leader must not get the backoff that was
         // meant for its successor.
         self.clocks.forget_failures();
@@ -184,6 +196,7 @@ impl Pacemaker {
         self.rate = Rate::default();
         self.leader_resigned = false;
         self.leader_cheated = false;
+        self.doubts = Doubts::default();
         self.view_sync.on_entered_view(ctx.now, self.me, view);
         self.clocks.on_entered_view(ctx.now);
         was_deposed
@@ -200,6 +213,12 @@ impl Pacemaker {
         self.carried_view.take_if(|_| epoch == self.committee.epoch);
         self.clocks.on_finalized(now, interval);
         self.rate.add(now, weight);
+    }
+
+    pub fn on_closed(&mut self, now: Instant, server: ServerId) {
+        if server == self.leader() {
+            self.clocks.check_now(now);
+        }
     }
 
     pub fn on_invalid_proposal(&mut self) {

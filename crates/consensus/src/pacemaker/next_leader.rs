@@ -9,6 +9,7 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_proof::{ServerId, View};
 
+use super::health::Health;
 use super::{Ctx, Pacemaker};
 
 /// The home member must have kept up for this long before it is asked to lead again. A member that was paused says
@@ -19,7 +20,7 @@ const HOME_PROBATION: Duration = Duration::from_secs(2);
 const STEADY: Duration = Duration::from_millis(500);
 
 /// The first ban of a leader that was down or resigned. It is short, since the member must show itself fit again in
-/// any case.
+/// any case. It doubles only up to [`NEGLIGENT_BAN`], so that a healthy home is not exiled for its hiccups.
 pub(super) const ABSENT_BAN: Duration = Duration::from_secs(3);
 
 /// The first ban of a leader that was running and did not serve. It is long, since each new try costs a few slow
@@ -32,22 +33,49 @@ pub(super) const LONGEST_BAN: Duration = Duration::from_secs(24 * 3600);
 /// liars could otherwise hand their rings to each other, and each would use up a fresh grace there.
 pub(super) const SUSPECTED_FOR: Duration = Duration::from_secs(10);
 
+/// What speaks against a leader, the worst first.
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Flaws {
+    is_unfit: bool,
+    is_banned: bool,
+    /// In another ring.
+    is_suspected: bool,
+    is_unwell: bool,
+    trails: bool,
+}
+
 impl Pacemaker {
-    /// The nearest coming view with the best leader. In order of importance, a leader should be fit, not banned,
-    /// not suspected in another ring, and keeping up.
+    /// The nearest coming view with the best leader.
     pub(super) fn next_good_view(&self, ctx: &Ctx) -> View {
-        let flaws = |view: &View| {
-            let leader = self.committee.leader(*view).server;
-            let kept_up_for =
-                if leader == self.me { Some(STEADY) } else { self.peers.kept_up_for(ctx.now, leader) };
-            let is_suspected = ctx.suspects.contains(ctx.now, leader);
-            (kept_up_for.is_none(), self.is_banned(ctx, leader), is_suspected, kept_up_for < Some(STEADY))
-        };
-        self.coming_views().min_by_key(flaws).unwrap_or(self.view.next())
+        self.coming_views().min_by_key(|view| self.flaws(ctx, *view)).unwrap_or(self.view.next())
+    }
+
+    pub(super) fn has_a_sound_heir(&self, ctx: &Ctx) -> bool {
+        self.coming_views().any(|view| self.flaws(ctx, view) == Flaws::default())
+    }
+
+    fn flaws(&self, ctx: &Ctx, view: View) -> Flaws {
+        let leader = self.committee.leader(view).server;
+        let kept_up_for =
+            if leader == self.me { Some(STEADY) } else { self.peers.kept_up_for(ctx.now, leader) };
+        Flaws {
+            is_unfit: kept_up_for.is_none() || self.is_silent(ctx, leader),
+            is_banned: self.is_banned(ctx, leader),
+            is_suspected: ctx.suspects.contains(ctx.now, leader),
+            is_unwell: self.health_of(ctx, leader) != Health::Well,
+            trails: kept_up_for < Some(STEADY),
+        }
     }
 
     /// The home member's next view, if it is time for the home member to lead again.
     pub(super) fn home_view(&self, ctx: &Ctx) -> Option<View> {
+        self.home_view_if_well(ctx).filter(|view| {
+            let home = self.committee.leader(*view).server;
+            self.health_of(ctx, home) == Health::Well && !self.is_silent(ctx, home)
+        })
+    }
+
+    fn home_view_if_well(&self, ctx: &Ctx) -> Option<View> {
         let home = self.committee.members[0].server;
         let is_fit = home == self.me || self.peers.kept_up_for(ctx.now, home) >= Some(HOME_PROBATION);
         let is_settled = !self.is_changing_view && self.clocks.undisturbed_for(ctx.now) > HOME_PROBATION;
@@ -79,14 +107,23 @@ impl Pacemaker {
     /// takes in a stray member. Returns whether the leader was banned.
     pub(super) fn judge_outgoing_leader(&mut self, ctx: &Ctx, next: View) -> bool {
         let (leader, successor) = (self.leader(), self.committee.leader(next).server);
-        let is_going_home = successor == self.committee.members[0].server && self.home_view(ctx).is_some();
+        let is_going_home = successor == self.committee.members[0].server
+            && self.home_view_if_well(ctx).is_some()
+            && !self.leader_fell_silent(ctx.now);
         let is_deposed = !self.takes_in_strays(ctx, next) && !is_going_home && ctx.is_caught_up;
         if is_deposed {
-            let was_absent =
-                self.leader_resigned || leader == self.me || self.peers.fit_for(ctx.now, leader).is_none();
+            let was_absent = self.leader_resigned
+                || leader == self.me
+                || self.leader_fell_silent(ctx.now)
+                || self.peers.fit_for(ctx.now, leader).is_none();
             let was_negligent = !was_absent || self.leader_cheated;
-            let first_ban = if was_negligent { NEGLIGENT_BAN } else { ABSENT_BAN };
-            self.deposed.ban_doubling(ctx.now, leader, first_ban..=LONGEST_BAN);
+            let last_term = self.deposed.latest(leader).map_or(Duration::ZERO, |ban| ban.term);
+            let terms = if was_negligent {
+                NEGLIGENT_BAN..=LONGEST_BAN
+            } else {
+                ABSENT_BAN..=NEGLIGENT_BAN.max(last_term)
+            };
+            self.deposed.ban_doubling(ctx.now, leader, terms);
             self.clocks.on_leader_failed(self.committee.faults(), was_negligent);
         }
         is_deposed

@@ -13,15 +13,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_machine::Instant;
 use keel_machine::flow::BanList;
+use keel_machine::{Instant, RareEvent};
 use keel_proof::{ServerId, View};
 
 use super::next_leader::{LONGEST_BAN, NEGLIGENT_BAN};
 use super::{Ctx, Effect, Pacemaker};
 
 /// How long a complaint counts.
-const COMPLAINT_LIFE: Duration = Duration::from_millis(1500);
+pub(super) const COMPLAINT_LIFE: Duration = Duration::from_millis(1500);
 
 /// How often a member says again what may have been lost: its complaint, and its last word in a view that has certified nothing.
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
@@ -102,7 +102,7 @@ impl Pacemaker {
     }
 
     /// Rule V1.
-    fn consider_leaving(&self, ctx: &mut Ctx) {
+    pub(super) fn consider_leaving(&self, ctx: &mut Ctx) {
         // The highest view that at least `count` members are at or past.
         let backed_by = |count: usize, view_of: &dyn Fn(ServerId) -> View| {
             let mut views: Vec<_> = self.committee.servers().map(view_of).collect();
@@ -110,10 +110,17 @@ impl Pacemaker {
             views[views.len() - count]
         };
         let entered = |member| self.view_sync.entered(member);
-        let asked = |member| self.view_sync.complaint(ctx.now, member).max(entered(member));
+        let doubts_count_from = self.doubts_count_from(ctx);
+        let asked = |member| {
+            let doubt = doubts_count_from.map_or(View(0), |from| self.doubts.since(from, member));
+            self.view_sync.complaint(ctx.now, member).max(doubt).max(entered(member))
+        };
         let leaving = backed_by(self.committee.quorum(), &asked) > self.view;
         let view = backed_by(self.committee.faults() + 1, if leaving { &asked } else { &entered });
         if view > self.view {
+            if self.doubts_now(ctx) && !self.is_complaining(ctx.now) {
+                ctx.effects.push(Effect::Rare(RareEvent::ComplainedLeaderGone));
+            }
             ctx.effects.push(Effect::EnterView(view));
         }
     }

@@ -130,6 +130,7 @@ impl Replica {
             self.turnout.on_certificate(ctx.instant(), self.pbft.committee());
         }
         let entries = finals.iter().flat_map(|held| &held.block.batch.entries);
+        self.certified_updates.add(ctx.instant(), entries.clone().count());
         let weight = entries.map(keel_execution::weight).sum();
         self.on_final_header_moved(ctx, weight);
         if let Some(handover) = self.blocks.last().handover(certificate) {

@@ -47,6 +47,7 @@ impl Replica {
             earlier_locks: Vec::new(),
             proposer: None,
             certified_weight: Rate::default(),
+            certified_updates: Rate::default(),
             blocks: BlockTree::new(genesis),
             epoch_chain,
             orphans: Orphans::new(ctx.orphan_bytes),
@@ -54,6 +55,7 @@ impl Replica {
             pool: Pool::default(),
             postponed: Vec::new(),
             waiters: Waiters::default(),
+            witnessed: Default::default(),
             writers: Default::default(),
             catch_up: CatchUp::default(),
             restart: Restart::new(ctx),
@@ -139,6 +141,9 @@ impl Replica {
             ToMember::Starved => self.pacemaker.on_starved(ctx.instant(), from),
             ToMember::Complain(view) => {
                 self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_complaint(ctx, from, view))
+            }
+            ToMember::Doubt(view) => {
+                self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_doubt(ctx, from, view))
             }
             ToMember::ViewChange { signed, lock } => {
                 let view = signed.view;

@@ -69,6 +69,7 @@ impl Replica {
 
     fn on_entered_view(&mut self, ctx: &mut Ctx, view: View) {
         self.send_ahead(ctx);
+        self.tell_of_new_view(ctx);
         if self.pacemaker.on_entered_view(&self.pacemaker_ctx(ctx), view) {
             ctx.rare(self.ring(), RareEvent::DeposedLeader);
         }

@@ -6,17 +6,20 @@
 //! cannot tell which requests it could safely ignore.
 //!
 //! Only a guaranteed request is forwarded with its content. For any other, the member sends just the id. A leader
-//! that is merely behind has the request already, and extra copies would put it further behind.
+//! that is merely behind has the request already, and extra copies would put it further behind. But a request that its
+//! client has not sent to the present leader goes whole, and at once.
 
 use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::{Entry, Op, Request, RequestKey, ServerId, SiteId};
-use keel_wire::consensus::{ToMember, Update};
+use keel_wire::consensus::{Intent, ToMember, Update};
+use keel_wire::reply::Reply;
 
 use super::Replica;
 use crate::ctx::Ctx;
 use crate::pacemaker::LEAST_GUARANTEED;
+use crate::pool::waiters::Waiter;
 use crate::pool::{Account, Class, Pending};
 
 /// A witness waits for as long as a request takes to come by way of the leader, and this much more for the leader's
@@ -25,6 +28,10 @@ const WITNESS_SLACK: Duration = Duration::from_millis(30);
 
 /// Held requests fall due on multiples of this period, so that they share their wake-ups.
 const HOLD_GRAIN: Duration = Duration::from_millis(10);
+
+/// By this time a client has asked its witnesses for the outcome itself.
+const RETRIED_WITHIN: Duration = Duration::from_secs(1);
+const MOST_WITNESSED: usize = 4096;
 
 const IDS_IN_A_MESSAGE: usize = 256;
 
@@ -77,6 +84,59 @@ impl Replica {
     pub(super) fn forward_and_relay(&mut self, ctx: &mut Ctx, request: RequestKey) {
         if self.forward(ctx, request) && self.pacemaker.take_sample(ctx.instant()) {
             self.relay(ctx, request);
+        }
+    }
+
+    /// Forwards a request that the leader lacks, with its content.
+    pub(super) fn forward_whole(&mut self, ctx: &mut Ctx, request: RequestKey) {
+        self.forward(ctx, request);
+        if self.pool.unannounced.pop_if(|last| *last == request).is_some() {
+            self.send_copy(ctx, request);
+        }
+    }
+
+    /// Sends the leader a request as best effort. It is sent again if we come to guarantee it.
+    fn send_copy(&self, ctx: &mut Ctx, request: RequestKey) {
+        if let Some(pending) = self.pool.get(&request) {
+            let forward = ToMember::Forward { update: pending.update.clone(), guaranteed: false };
+            self.send(ctx, self.pbft.leader(), forward);
+        }
+    }
+
+    /// What to do with a client's request, given who really leads.
+    pub(super) fn review_intent(
+        &mut self,
+        ctx: &mut Ctx,
+        request: RequestKey,
+        waiter: Waiter,
+        intent: Intent,
+    ) -> Intent {
+        let Intent::Witness { site, leader } = intent else { return intent };
+        if leader == self.pbft.leader() {
+            self.note_witnessed(ctx, request, waiter, site);
+            return intent;
+        }
+        ctx.reply(waiter.link, waiter.reply_to.tag, Reply::LeaderReplaced);
+        Intent::Forward
+    }
+
+    /// Remembers a client at the leader's site. It expects its answer from the leader, and from nobody else.
+    fn note_witnessed(&mut self, ctx: &Ctx, request: RequestKey, waiter: Waiter, client: SiteId) {
+        let is_stale = |(since, ..): &mut (Instant, _, _)| ctx.instant().since(*since) > RETRIED_WITHIN;
+        while self.witnessed.pop_front_if(is_stale).is_some() {}
+        if self.pbft.committee().leader(self.pbft.view()).site == client
+            && self.witnessed.len() < MOST_WITNESSED
+        {
+            self.witnessed.push_back((ctx.instant(), request, waiter));
+        }
+    }
+
+    /// Tells those clients that their leader has gone.
+    pub(super) fn tell_of_new_view(&mut self, ctx: &mut Ctx) {
+        for (_, request, Waiter { link, reply_to, .. }) in std::mem::take(&mut self.witnessed) {
+            if self.pool.get(&request).is_some() {
+                ctx.reply(link, reply_to.tag, Reply::LeaderReplaced);
+            }
         }
     }
 
@@ -234,11 +294,12 @@ impl Replica {
             return;
         }
         let mut room = self.certified_weight.per_second(ctx.instant()) as usize + LEAST_GUARANTEED;
-        for pending in self.pool.keys().iter().filter_map(|request| self.pool.get(request)) {
-            let Some(left) = room.checked_sub(pending.weight) else { return };
+        for request in self.pool.keys() {
+            let Some(left) = self.pool.get(&request).and_then(|it| room.checked_sub(it.weight)) else {
+                return;
+            };
             room = left;
-            let forward = ToMember::Forward { update: pending.update.clone(), guaranteed: false };
-            self.send(ctx, self.pbft.leader(), forward);
+            self.send_copy(ctx, request);
         }
     }
 

@@ -15,7 +15,7 @@ use keel_proof::{
     Block, Committee, Entry, Hash, Invalid, Op, ProjectId, PublicKey, Request, RequestKey, RingId, ServerId,
 };
 use keel_wire::consensus::{Intent, ReplyTo, Update};
-use keel_wire::reply::{Declined, Reply};
+use keel_wire::reply::{Declined, Reply, millis};
 
 use super::Replica;
 use crate::ctx::Ctx;
@@ -30,6 +30,9 @@ const GUARANTEES_OF_ANY_WEIGHT: usize = 4;
 
 /// A member tells its clients that it lacks a quorum once it has heard none for this long.
 const NO_QUORUM_AFTER: Duration = Duration::from_secs(2);
+
+/// A carried update is kept for this long, unless its client's own copy comes.
+const CARRIED_PATIENCE: Duration = Duration::from_secs(2);
 
 const MOST_WRITERS: usize = 64;
 
@@ -79,11 +82,12 @@ impl Replica {
         if reply_to.epoch < committee.epoch && !committee.range.contains(&update.entry.signed.request.key) {
             return self.redirect(ctx, &waiter);
         }
+        let intent = self.review_intent(ctx, request, waiter, intent);
         let source = Source::client(ctx, link, intent, patience_ms);
         let is_open = match intent {
-            Intent::Witness(_) | Intent::Forward if !self.is_decided(&request) => self.is_member(),
+            Intent::Witness { .. } if !self.is_decided(&request) => self.is_member(),
             // A witness answers only a copy that comes after the outcome, since the client may have missed that.
-            Intent::Order | Intent::Witness(_) | Intent::Forward => self.wait(ctx, request, waiter),
+            Intent::Order | Intent::Witness { .. } | Intent::Forward => self.wait(ctx, request, waiter),
         };
         if !is_open {
             return;
@@ -194,6 +198,24 @@ impl Replica {
         self.wait(ctx, request, Waiter { link, reply_to, early });
     }
 
+    /// Rule L13. The update counts against its author, as any other does.
+    pub fn on_carried(
+        &mut self,
+        ctx: &mut Ctx,
+        courier: ServerId,
+        reply_to: ReplyTo,
+        request: RequestKey,
+        update: Option<Update>,
+    ) {
+        let link = Link::through(courier);
+        if self.wait(ctx, request, Waiter { link, reply_to, early: true })
+            && let Some(update) = update.filter(|it| it.entry.signed.request.request_key() == request)
+        {
+            let source = Source::client(ctx, link, Intent::Forward, millis(CARRIED_PATIENCE));
+            _ = self.take_in(ctx, request, update, source);
+        }
+    }
+
     pub fn on_gone(&mut self, link: Link) {
         self.waiters.drop_link(link);
     }
@@ -275,9 +297,11 @@ impl Replica {
         match source {
             _ if leads => self.pool.enqueue(request),
             Source::Client { .. } if needs_guarantee => self.forward_and_relay(ctx, request),
-            Source::Client { intent: Intent::Witness(site), .. } => self.hold_as_witness(ctx, request, site),
+            Source::Client { intent: Intent::Witness { site, .. }, .. } => {
+                self.hold_as_witness(ctx, request, site)
+            }
             Source::Client { intent: Intent::Order, .. } => self.forward_and_relay(ctx, request),
-            Source::Client { intent: Intent::Forward, .. } => _ = self.forward(ctx, request),
+            Source::Client { intent: Intent::Forward, .. } => self.forward_whole(ctx, request),
             Source::Member(_) => {
                 let was_neglected = self.forward(ctx, request);
                 self.pacemaker.on_witnessed(was_neglected);

@@ -1,11 +1,15 @@
 //! The replica's side of the [`crate::pacemaker`]: it runs the pacemaker's rules, and carries out their effects.
 
+use keel_machine::Instant;
 use keel_proof::ServerId;
 use keel_wire::consensus::{Progress, ToMember};
 
 use super::Replica;
 use crate::ctx::Ctx;
 use crate::pacemaker::{self, Effect, Pacemaker, Requests};
+
+/// From this many updates a second, a leader's pulses cost little beside its blocks.
+const WORTH_A_PULSE: f64 = 5.0;
 
 impl Replica {
     /// Runs one of the pacemaker's rules, and carries out its effects.
@@ -23,6 +27,15 @@ impl Replica {
     pub fn on_heartbeat(&mut self, ctx: &mut Ctx, from: ServerId, progress: Progress) {
         let height = self.blocks.height();
         self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_heartbeat(ctx, from, progress, height));
+    }
+
+    pub fn on_closed(&mut self, now: Instant, server: ServerId) {
+        self.pacemaker.on_closed(now, server);
+    }
+
+    /// Whether we lead, and so many saves come that the members should soon notice if we go (rule L12).
+    pub fn owes_a_pulse(&self, now: Instant) -> bool {
+        self.proposer.is_some() && self.certified_updates.per_second(now) >= WORTH_A_PULSE
     }
 
     /// Has the pacemaker check the leader against its deadlines.
@@ -49,6 +62,7 @@ impl Replica {
                     }
                     self.broadcast(ctx, ToMember::Complain(view));
                 }
+                Effect::Doubt(view) => self.broadcast(ctx, ToMember::Doubt(view)),
                 Effect::EnterView(view) if view > self.pbft.view() => {
                     self.agree(ctx, |pbft, ctx| pbft.enter_view(ctx, view));
                 }

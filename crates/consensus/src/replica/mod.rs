@@ -40,7 +40,7 @@ mod set_aside;
 mod split;
 mod upgrade;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use keel_execution::{Executed, Rules};
@@ -69,7 +69,7 @@ use crate::fences::Reservations;
 use crate::pacemaker::{self, Pacemaker};
 use crate::pbft::Pbft;
 use crate::pool::Pool;
-use crate::pool::waiters::Waiters;
+use crate::pool::waiters::{Waiter, Waiters};
 use crate::turnout::Turnout;
 
 /// One server's state machine for one ring.
@@ -85,6 +85,7 @@ pub(crate) struct Replica {
     proposer: Option<Proposer>,
     /// The weight that the ring has lately certified, under any leader.
     certified_weight: Rate,
+    certified_updates: Rate,
     /// The final header, and the executed blocks above it.
     blocks: BlockTree,
     /// The blocks that wait to be executed.
@@ -95,6 +96,8 @@ pub(crate) struct Replica {
     /// What the pool held when the ring became provisional.
     postponed: Vec<(keel_proof::RequestKey, keel_wire::consensus::Update, crate::pool::Account)>,
     waiters: Waiters,
+    /// See [`Self::note_witnessed`]. The oldest is first.
+    witnessed: VecDeque<(Instant, RequestKey, Waiter)>,
     writers: intake::Writers,
     catch_up: CatchUp,
     restart: Restart,
@@ -300,6 +303,7 @@ impl Replica {
             context: ctx.context,
             delay: ctx.delay,
             throughput: ctx.throughput,
+            vitals: ctx.vitals,
             liars: ctx.liars,
             suspects: ctx.suspects,
             convicted: self.convicted(),

@@ -17,7 +17,7 @@ use keel_proof::{Attestation, Blob, Entry, Epoch, Hash, Header, Height, Op, Phas
 use keel_proof::{ServerId, View};
 use keel_wire::admin::{Activity, Instruction, Report};
 use keel_wire::consensus::{
-    Echo, Intent, Progress, ReplyTo, SyncInfo, ToConsensus, ToMember, Update, ViewChange, Vote,
+    Intent, Progress, Pulse, ReplyTo, SyncInfo, ToConsensus, ToMember, Update, ViewChange, Vote,
 };
 use keel_wire::reads::ToReads;
 use keel_wire::reply::Reply;
@@ -238,7 +238,7 @@ impl Stage {
     }
 
     pub fn heartbeat(&mut self, from: u32, progress: Progress) {
-        self.receive(from, ToConsensus::Heartbeat(vec![progress], Echo::default()));
+        self.receive(from, ToConsensus::Heartbeat(vec![progress], Pulse::default()));
     }
 
     pub fn hear(&mut self, from: u32, message: ToMember) {

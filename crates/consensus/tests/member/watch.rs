@@ -14,7 +14,7 @@ use keel_proof::{
 };
 use keel_proof::{Key, OfferedKey, Op, Order, Receipt, ServerId, SiteId, VersionNumber, View};
 use keel_wire::Message;
-use keel_wire::consensus::{Echo, Intent, Progress, SyncInfo, ToConsensus, ToMember, Update};
+use keel_wire::consensus::{Intent, Progress, Pulse, SyncInfo, ToConsensus, ToMember, Update};
 
 use crate::peers::{RING, SPARE, futile, key};
 use crate::stage::{MOMENT, Stage};
@@ -335,7 +335,7 @@ fn a_leader_cannot_censor_an_order_by_using_up_the_guaranteed_share() {
         stage.submit(heavy.clone());
         if round == 0 {
             let censored = stage.peers.entry(99, stage.now.time, order(&stage, 1));
-            stage.submit_as(censored, Intent::Witness(SiteId(0)));
+            stage.submit_as(censored, Intent::Witness { site: SiteId(0), leader: keel_proof::ServerId(0) });
         }
         stage.run_for(MOMENT / 3);
         tip = stage.peers.build_of(&tip, 0, stage.now.time, vec![heavy]);
@@ -722,7 +722,10 @@ fn neither_saying_busy_nor_working_hard_earns_a_leader_more_time() {
 fn echo_late(stage: &mut Stage, members: &[u32], lateness: Duration) {
     let yours = Some(stage.now.instant.0.saturating_sub(lateness).as_micros() as u64);
     for member in members {
-        stage.receive(*member, ToConsensus::Heartbeat(Vec::new(), Echo { mine: u64::MAX, yours }));
+        stage.receive(
+            *member,
+            ToConsensus::Heartbeat(Vec::new(), Pulse { mine: u64::MAX, yours, ..Pulse::default() }),
+        );
     }
 }
 
@@ -876,7 +879,9 @@ fn nor_does_a_leader_that_the_members_excuse() {
 fn a_witness_names_what_the_leader_neglects_and_sends_it_once_if_asked() {
     let (mut stage, _) = settled();
     let requests = [(); 5].map(|()| request(&mut stage));
-    requests.iter().for_each(|entry| stage.submit_as(entry.clone(), Intent::Witness(SiteId(0))));
+    requests.iter().for_each(|entry| {
+        stage.submit_as(entry.clone(), Intent::Witness { site: SiteId(0), leader: keel_proof::ServerId(0) })
+    });
     assert_eq!(guaranteed_forwards(&stage), 0);
     stage.run_for(MOMENT / 3);
     let named = Vec::from_iter(stage.said().flat_map(|said| match said {

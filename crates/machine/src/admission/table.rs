@@ -72,6 +72,7 @@ pub(super) enum Sender {
 pub(super) enum Topic {
     Attestation,
     Blocks,
+    Carried,
     Chunks,
     Comparison,
     Feed,
@@ -130,6 +131,8 @@ fn to_consensus(message: &ToConsensus) -> Row {
         ToConsensus::GetLayout { .. } | ToConsensus::Seen(_) => from(Client, SMALL).causes(AN_OPERATION),
         ToConsensus::AdminOrder(..) => from(Client, LARGE).causes(A_PAGE),
         ToConsensus::Attest { .. } => from(Server, SMALL).asks(Attestation).causes(A_BATCH_SIGNATURE),
+        ToConsensus::Carried { update: None, .. } => from(Secondary, SMALL).asks(Carried),
+        ToConsensus::Carried { .. } => from(Secondary, SMALL).asks(Carried).causes(A_SAVE),
         ToConsensus::Followed { .. } => from(Secondary, LARGE).answers(SyncInfo),
         ToConsensus::Heartbeat(..) => from(Primary, SMALL),
         ToConsensus::Member { ring, epoch, message } => to_member(Member(*ring, *epoch), message),
@@ -141,6 +144,7 @@ fn to_member(member: Sender, message: &ToMember) -> Row {
         ToMember::Propose { .. } => from(member, LARGE),
         ToMember::Vote(_)
         | ToMember::Complain(_)
+        | ToMember::Doubt(_)
         | ToMember::Starved
         | ToMember::ViewChange { .. }
         | ToMember::NewView(_)
@@ -181,6 +185,8 @@ fn to_reads(message: &ToReads) -> Row {
         ToReads::GetSyncInfo { .. } => from(Primary, SMALL).asks(SyncInfo).causes(A_CERTIFICATE),
         ToReads::Reserve(..) => from(Client, SMALL).causes(A_PAGE),
         ToReads::Keep(..) | ToReads::GetKept(..) => from(Client, SMALL).causes(AN_OPERATION),
+        ToReads::Carry { .. } => from(Client, SMALL).causes(A_SAVE),
+        ToReads::Carried(..) => from(Primary, SMALL).answers(Carried),
         ToReads::ShowLayout(_) => from(Client, LARGE),
         // A primary follows no ring but the catalog.
         ToReads::Mirror { ring: RingId::CATALOG, message } => to_mirror(Server, message),

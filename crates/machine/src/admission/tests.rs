@@ -3,7 +3,7 @@ use keel_proof::{
 };
 use keel_proof::{ClusterId, Condition, Entry, Height, Key, Op, ProjectId, Request, VotingKeys};
 use keel_wire::Tag;
-use keel_wire::consensus::{Echo, Intent, ReplyTo, SyncInfo, ToConsensus, ToMember, Update};
+use keel_wire::consensus::{Intent, Pulse, ReplyTo, SyncInfo, ToConsensus, ToMember, Update};
 use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 
@@ -63,7 +63,7 @@ fn sync_info() -> Message {
 }
 
 fn heartbeat() -> Message {
-    Message::Consensus(ToConsensus::Heartbeat(Vec::new(), Echo::default()))
+    Message::Consensus(ToConsensus::Heartbeat(Vec::new(), Pulse::default()))
 }
 
 fn submit(op: Op) -> Message {

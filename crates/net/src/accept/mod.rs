@@ -196,9 +196,15 @@ impl Acceptor {
         let (account, acceptor) = (reader.account(), Arc::clone(self));
         outbox.charge_to(account);
         let on_end = Box::new(move |why| {
-            if let Peer::Client(link) = from {
-                acceptor.clients.remove(link);
-                acceptor.reception.inbox.gone(link);
+            match from {
+                Peer::Client(link) => {
+                    acceptor.clients.remove(link);
+                    acceptor.reception.inbox.gone(link);
+                }
+                Peer::Server(server) if hello.lane == Lane::Votes && !acceptor.has_votes_from(server) => {
+                    acceptor.reception.inbox.closed(server);
+                }
+                Peer::Server(_) => {}
             }
             acceptor.log(address, &why);
             drop(counted);
@@ -207,6 +213,10 @@ impl Acceptor {
         let terms = Terms { side, account, lane: hello.lane, outbox, lease, on_end };
         Connection::new(stream, terms).into_iter().for_each(|new| self.threads.adopt(new, hello.stripe > 0));
         Ok(())
+    }
+
+    fn has_votes_from(&self, server: ServerId) -> bool {
+        self.servers.lock().get(&(server, Lane::Votes, 0)).is_some_and(|lease| !lease.is_closed())
     }
 
     /// Runs the TLS handshake. Returns the connection, the dialer's key and its first frame.

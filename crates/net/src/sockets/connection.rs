@@ -79,7 +79,8 @@ impl Connection {
         }
     }
 
-    pub(super) fn end(self, why: LinkError) {
+    pub(super) fn end(mut self, why: LinkError) {
+        self.terms.lease.close();
         (self.terms.on_end)(why);
     }
 

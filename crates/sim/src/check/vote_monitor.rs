@@ -16,7 +16,8 @@ use keel_proof::{
 };
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
-use keel_wire::reply::Reply;
+use keel_wire::reads::ToReads;
+use keel_wire::reply::{CarriedVote, Reply};
 
 use super::Suspects;
 use super::verdict::{Verdict, require};
@@ -118,7 +119,8 @@ impl VoteMonitor {
                 epoch,
                 message: ToMember::ViewChange { signed, .. },
             }) => (*ring, *epoch, Claim::ViewChange { view: signed.view, lock: signed.lock }),
-            Message::Reply(_, Reply::Vote { view, header, .. }) => {
+            Message::Reply(_, Reply::Vote { view, header, .. })
+            | Message::Reads(ToReads::Carried(_, CarriedVote { view, header, .. })) => {
                 (header.ring, header.epoch, Claim::Vote(Phase::Commit, header.vote_target(*view)))
             }
             Message::Consensus(ToConsensus::Member {

@@ -438,6 +438,8 @@ impl FaultInjector {
             Attack::FalseSizes,
             Attack::WithholdCommits,
             Attack::HideStamps,
+            Attack::FeignHealth,
+            Attack::FeignSickness,
         ]);
         let liars = self.pick_liars(sim, first);
         sim.attack(&liars, attack);

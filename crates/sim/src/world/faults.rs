@@ -59,6 +59,9 @@ impl Sim {
     /// not.
     pub fn kill(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server} is killed"));
+        if self.is_running(server) {
+            self.tell_primaries_of_closing(server);
+        }
         self.stop(server, false);
         self.tell_users(server, false);
     }
@@ -155,6 +158,20 @@ impl Sim {
             (host.process, host.paused, host.run) = (None, None, host.run + 1);
             host.disk.crash(power_cut, &mut host.rng);
         });
+    }
+
+    fn tell_primaries_of_closing(&mut self, closed: ServerId) {
+        for (index, Host { server, run, .. }) in self.hosts.iter().enumerate() {
+            if *server != closed
+                && !self.network.cuts.contains(&(Node::Server(closed), Node::Server(*server)))
+            {
+                let [from, to] = [closed, *server].map(|it| self.directory.servers[&it].site);
+                let delay =
+                    self.directory.delay(from, to) + self.network.faults.delay + self.network.faults.jitter;
+                let task = Task::Input(Part::Consensus, Input::Event(Event::Closed(closed)));
+                self.event_queue.after(delay, SimEvent::Task { host: index, run: *run, task });
+            }
+        }
     }
 
     fn tell_users(&mut self, server: ServerId, up: bool) {

@@ -10,7 +10,7 @@ use keel_proof::{
 };
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::Message;
-use keel_wire::consensus::{Echo, Progress, SyncInfo, ToConsensus, ToMember};
+use keel_wire::consensus::{Progress, Pulse, SyncInfo, ToConsensus, ToMember};
 
 use crate::{RING, secs};
 
@@ -74,7 +74,7 @@ fn after_a_forged_past(forges: bool) -> Sim {
         reservation: None,
     };
     let answer = ToConsensus::Member { ring: RING, epoch, message: ToMember::SyncInfo(sync_info.into()) };
-    for message in [ToConsensus::Heartbeat(vec![progress], Echo::default()), answer] {
+    for message in [ToConsensus::Heartbeat(vec![progress], Pulse::default()), answer] {
         for member in sim.members(RING) {
             sim.forge(robbed[2], Node::Server(member), Message::Consensus(message.clone()));
         }

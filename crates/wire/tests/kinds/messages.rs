@@ -50,14 +50,17 @@ fn to_ring(pins: &mut Pins) {
         ToConsensus::Submit {
             reply_to: REPLY_TO,
             update: update(),
-            intent: Intent::Witness(keel_proof::SiteId(3)),
+            intent: Intent::Witness { site: keel_proof::SiteId(3), leader: keel_proof::ServerId(2) },
             patience_ms: u16::MAX,
             sent_ms: 0,
         },
         ToConsensus::Await { reply_to: REPLY_TO, request: REQUEST, early: true },
         ToConsensus::Attest { ring: RING, nonce: HASH },
         ToConsensus::Member { ring: RING, epoch: EPOCH, message: ToMember::Complain(VIEW) },
-        ToConsensus::Heartbeat(vec![progress], Echo { mine: 7, yours: Some(8) }),
+        ToConsensus::Heartbeat(
+            vec![progress],
+            Pulse { mine: 7, yours: Some(8), lateness_us: 9, is_quick: true },
+        ),
         ToConsensus::GetStatus(TAG),
         ToConsensus::AdminOrder(TAG, Box::new(instruction)),
         ToConsensus::Offer {
@@ -76,6 +79,7 @@ fn to_ring(pins: &mut Pins) {
         },
         ToConsensus::GetLayout { tag: TAG, known: HASH, nth: 1 },
         ToConsensus::Seen(certificate()),
+        ToConsensus::Carried { reply_to: REPLY_TO, request: REQUEST, update: Some(update()) },
     ]);
     pins.variants([Cursor::EpochChange(EPOCH, RING), Cursor::Seat(RING)]);
     pins.variants([
@@ -102,6 +106,7 @@ fn to_ring(pins: &mut Pins) {
         ToMember::Starved,
         ToMember::GetPast(keel_proof::state::Mark { term: keel_proof::Term(7), height: HEIGHT }),
         ToMember::Past { certificate: certificate(), proof: Proof(vec![blob()]) },
+        ToMember::Doubt(VIEW),
     ]);
 }
 
@@ -134,6 +139,8 @@ fn to_tree(pins: &mut Pins) {
         })),
         ToReads::Keep(TAG, Box::new(proven_order().order)),
         ToReads::GetKept(TAG, TIME),
+        ToReads::Carry { reply_to: REPLY_TO, update: update() },
+        ToReads::Carried(TAG, carried_vote()),
     ]);
     let right = Wanted::ForRight(PROJECT, DELEGATION.user);
     pins.variants([
@@ -243,6 +250,8 @@ fn replies(pins: &mut Pins) {
         Reply::Layout(Some(keel_proof::LayoutProof { epoch_changes: epoch_changes(), pages: Vec::new() })),
         Reply::KeptOrders(vec![proven_order().order]),
         Reply::Unconfirmed { answer: answer(), freshness: freshness() },
+        Reply::LeaderReplaced,
+        Reply::Carried(carried_vote()),
     ]);
     pins.variants([
         Declined::Busy,
@@ -270,4 +279,15 @@ fn replies(pins: &mut Pins) {
         ContentDoubted,
         CutOff,
     ]);
+}
+
+fn carried_vote() -> keel_wire::reply::CarriedVote {
+    let (header, proof) = (Box::new(header()), Proof(vec![blob()]));
+    keel_wire::reply::CarriedVote {
+        voter: SERVER,
+        view: VIEW,
+        header,
+        batch_signature: batch_signature(),
+        proof,
+    }
 }

@@ -12,7 +12,7 @@ use keel_proof::{
     Answer, Blob, Certificate, Claim, Found, Hash, Key, KeyRange, Listed, Outcome, Phase, Proof, Query,
     RequestKey, Version, VersionNumber,
 };
-use keel_wire::reply::Reply;
+use keel_wire::reply::{CarriedVote, Reply};
 
 use crate::ctx::Ctx;
 use keel_wire::reads::Span;
@@ -66,6 +66,7 @@ pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply
                 *batch_signature = real;
             }
         }
+        (Reply::Carried(vote), _) => forge_carried(ctx, vote),
         (Reply::Outcomes(outcomes), 0 | 1) => corrupt_proof(ctx, &mut outcomes.nodes),
         (Reply::Outcomes(outcomes), 2 | 3) => {
             // Each update gets the proof of the next one's outcome.
@@ -86,9 +87,19 @@ pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply
             | Reply::Rate { .. }
             | Reply::Layout(_)
             | Reply::KeptOrders(_)
+            | Reply::LeaderReplaced
             | Reply::Crowded(_),
             _,
         ) => {}
+    }
+}
+
+/// Tries to get an honest voter or courier blamed.
+pub(super) fn forge_carried(ctx: &mut Ctx, vote: &mut CarriedVote) {
+    match ctx.rng.below(3) {
+        0 => corrupt_proof(ctx, &mut vote.proof),
+        1 => vote.voter.0 ^= 1,
+        _ => vote.header.root = ctx.rng.hash(),
     }
 }
 

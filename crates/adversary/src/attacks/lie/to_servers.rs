@@ -8,16 +8,16 @@ use keel_wire::chunks::{ToChunks, Transfer};
 use keel_wire::consensus::{FullBlock, ToConsensus, ToMember};
 use keel_wire::reads::{ToMirror, ToReads};
 
-use super::to_clients::forge_certificate;
+use super::to_clients::{forge_carried, forge_certificate};
 use crate::attacks::equivocate::view_change_without_lock;
 use crate::ctx::Ctx;
 
 pub(super) fn forge(ctx: &mut Ctx, message: &mut Message) {
     match message {
         Message::Consensus(ToConsensus::Member { ring, message, .. }) => to_member(ctx, *ring, message),
-        Message::Consensus(ToConsensus::Heartbeat(rings, echo)) => {
+        Message::Consensus(ToConsensus::Heartbeat(rings, pulse)) => {
             // This echo makes the network seem slow, which earns a leader more time.
-            echo.yours = Some(0);
+            pulse.yours = Some(0);
             if let Some(progress) = ctx.rng.pick(rings) {
                 progress.certified = Height(progress.certified.0.saturating_add(1000));
                 progress.view = View(progress.view.0.saturating_add(ctx.rng.below(2) as u64));
@@ -33,6 +33,10 @@ pub(super) fn forge(ctx: &mut Ctx, message: &mut Message) {
             if let Some(batch_signature) = ctx.observer.sign(*ring, claim).filter(|_| !ctx.rng.one_in(4)) {
                 attestation.batch_signature = batch_signature;
             }
+        }
+        Message::Reads(ToReads::Carried(_, vote)) => forge_carried(ctx, vote),
+        Message::Consensus(ToConsensus::Carried { update: Some(update), .. }) => {
+            ctx.rng.corrupt(&mut update.content)
         }
         Message::Reads(ToReads::Mirror { message, .. }) => to_mirror(ctx, message),
         Message::Chunks(ToChunks::Member {

@@ -49,7 +49,8 @@ impl Introductions {
                 ToConsensus::Submit { reply_to, .. }
                 | ToConsensus::Offer { reply_to, .. }
                 | ToConsensus::Await { reply_to, .. },
-            ) => (reply_to.ring, reply_to.epoch),
+            )
+            | Message::Reads(ToReads::Carry { reply_to, .. }) => (reply_to.ring, reply_to.epoch),
             Message::Chunks(ToChunks::Upload(uploader, _)) => (uploader.ring, uploader.epoch),
             Message::Reads(ToReads::Read(read)) if is_costly(message) => (read.ring, read.epoch),
             _ => return None,

@@ -10,6 +10,8 @@
 
 mod waiting;
 
+mod courier;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,7 +63,10 @@ pub(crate) struct Update {
     next_try: Instant,
     retries: u32,
     first_retried: Option<Instant>,
+    gathers_votes: bool,
     tally: Tally,
+    /// The votes that a courier has brought.
+    carried: Tally,
     server_errors: ServerErrors,
 }
 
@@ -99,7 +104,9 @@ impl Update {
             next_try: now,
             retries: 0,
             first_retried: None,
+            gathers_votes: false,
             tally: Tally::default(),
+            carried: Tally::default(),
             server_errors: ServerErrors::default(),
         }
     }
@@ -114,17 +121,17 @@ impl Update {
     fn begin(&mut self, ctx: &mut Ctx) {
         let leader = ctx.cluster_view.ring(self.ring).leader();
         self.told.clear();
+        self.send_by_courier(ctx);
         self.submit(ctx, leader, Intent::Order);
         let can_reach_leader = ctx.cluster_view.is_usable(ctx.now.instant, leader);
         let leaders_seat = ctx.cluster_view.committee(self.ring).member(leader);
-        let intent = if !can_reach_leader {
-            Intent::Order
-        } else if self.local_member(ctx).is_some()
-            && leaders_seat.is_ok_and(|seat| ctx.cluster_view.must_dial_afar(seat))
+        let intent = if !can_reach_leader
+            || self.local_member(ctx).is_some()
+                && leaders_seat.is_ok_and(|seat| ctx.cluster_view.must_dial_afar(seat))
         {
             Intent::Forward
         } else {
-            Intent::Witness(ctx.cluster_view.site())
+            Intent::Witness { site: ctx.cluster_view.site(), leader }
         };
         for witness in self.witnesses(ctx) {
             self.submit(ctx, witness, intent);
@@ -200,8 +207,17 @@ impl Update {
         ctx.cluster_view.is_usable(ctx.now.instant, server).then_some(server)
     }
 
+    /// If the member at our site was the leader, it may be gone. The advice is not proven, so nothing else changes.
+    fn on_leader_replaced(&mut self, ctx: &mut Ctx) {
+        let leader = ctx.cluster_view.ring(self.ring).leader();
+        if !self.gathers_votes && self.local_member(ctx).is_none_or(|member| member == leader) {
+            self.gather_votes(ctx);
+        }
+    }
+
     /// Asks every member for its commit vote, so that the client can assemble the certificate itself.
-    fn gather_votes(&self, ctx: &mut Ctx) {
+    fn gather_votes(&mut self, ctx: &mut Ctx) {
+        self.gathers_votes = true;
         for server in Arc::clone(ctx.cluster_view.committee(self.ring)).servers() {
             self.ask_for_outcome(ctx, server, true);
         }
@@ -257,6 +273,7 @@ impl Update {
             Reply::Vote { view, header, batch_signature, proof } => {
                 self.count(ctx, from, Vote { view, header, batch_signature, proof })
             }
+            Reply::Carried(vote) => Ok(self.count_carried(ctx, vote)),
             Reply::Declined(declined) => Err(ctx.declined(self.ring, declined)),
             _ => Err(Invalid::Malformed("it is no reply to an update").into()),
         }
@@ -398,6 +415,10 @@ impl Task for Update {
 
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
         self.sent_in?;
+        if matches!(reply, Reply::LeaderReplaced) {
+            self.on_leader_replaced(ctx);
+            return None;
+        }
         match self.judge(ctx, from, reply) {
             Ok(outcome) => self.finish(ctx, outcome?),
             Err(server_error) => self.work_around(ctx, from, server_error),
@@ -409,7 +430,7 @@ impl Task for Update {
             && self.retries == 0
             && ctx.cluster_view.ring(self.ring).leader() == server
         {
-            self.tell_another(ctx, Intent::Order);
+            self.tell_another(ctx, Intent::Forward);
         }
         None
     }

@@ -10,7 +10,7 @@ use keel_proof::limits::{BATCH_ENTRIES, INLINE_BYTES, PAGE_ITEMS};
 use keel_proof::*;
 use keel_wire::chunks::{Relay, Step, ToChunks, Uploader};
 use keel_wire::consensus::{
-    Echo, FullBlock, Intent, Progress, ReplyTo, SyncInfo, ToConsensus, ToMember, Update,
+    FullBlock, Intent, Progress, Pulse, ReplyTo, SyncInfo, ToConsensus, ToMember, Update,
 };
 use keel_wire::reads::{Purpose, Read, Span, ToMirror, ToReads};
 use keel_wire::{Message, Tag};
@@ -329,7 +329,7 @@ impl Messages {
             is_nearly_full: false,
         };
         let rings = self.directory.rings.keys().cycle().take(length).map(progress).collect();
-        Message::Consensus(ToConsensus::Heartbeat(rings, Echo::default()))
+        Message::Consensus(ToConsensus::Heartbeat(rings, Pulse::default()))
     }
 
     /// A proposal of a full block of new, correctly signed requests, for a view that the attacker would lead.

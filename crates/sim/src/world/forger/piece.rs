@@ -19,13 +19,13 @@ use keel_proof::{Era, Term};
 use keel_wire::admin::{Cursor, Holdings, Instruction, Report};
 use keel_wire::chunks::{Challenge, Errand, Relay, Response, Step, ToChunks, Transfer, Uploader};
 use keel_wire::consensus::{
-    Echo, FullBlock, Intent, NewView, Progress, ReplyTo, SyncInfo, ToConsensus, ToMember, Update, ViewChange,
-    Vote,
+    FullBlock, Intent, NewView, Progress, Pulse, ReplyTo, SyncInfo, ToConsensus, ToMember, Update,
+    ViewChange, Vote,
 };
 use keel_wire::outcomes::Outcomes;
 use keel_wire::reads::{Fetch, Floor, Pace, Share, Wanted, Wish};
 use keel_wire::reads::{Held, Purpose, Push, Read, Span, Tip, ToMirror, ToReads};
-use keel_wire::reply::{Declined, Reply};
+use keel_wire::reply::{CarriedVote, Declined, Reply};
 use keel_wire::{Message, Tag};
 
 /// How many items of a list are visited, at most.
@@ -119,10 +119,11 @@ kinds! {
         Await { reply_to, request, early },
         Attest { ring, nonce },
         Member { ring, epoch, message },
-        Heartbeat(rings, echo),
+        Heartbeat(rings, pulse),
         GetStatus(tag),
         GetMoreStatus(tag, cursor),
         GetLayout { tag, known, nth },
+        Carried { reply_to, request, update },
         Seen(certificate),
         AdminOrder(tag, instruction),
         Followed { ring, nonce, tip, reservation },
@@ -132,6 +133,7 @@ kinds! {
         Vote(vote),
         Forward { update, guaranteed },
         Complain(view),
+        Doubt(view),
         Starved,
         ViewChange { signed, lock },
         NewView(new_view),
@@ -156,6 +158,8 @@ kinds! {
         GetStatus(tag),
         GetSyncInfo { ring, epoch, nonce },
         Reserve(tag, proven_order),
+        Carry { reply_to, update },
+        Carried(tag, vote),
         ShowLayout(proof),
         Keep(tag, order),
         GetKept(tag, since),
@@ -201,6 +205,8 @@ kinds! {
         Layout(proof),
         KeptOrders(orders),
         Abridged { certificate, proof, slice },
+        LeaderReplaced,
+        Carried(vote),
         Crowded(ring),
         Outcomes(outcomes),
         Rate { ring, project, weight_per_s },
@@ -214,6 +220,7 @@ structures! {
     Answer { epoch_changes, certificate, proof }
     ReplyTo { tag, ring, epoch, mark }
     Challenge { ring, chunk, offset, saved, is_doubted }
+    CarriedVote { voter, view, header, batch_signature, proof }
     Entry { signed, receipts }
     Floor { era, height, marks }
     Held { header, nodes }
@@ -223,6 +230,7 @@ structures! {
     Outcomes { certificate, nodes, proofs }
     FullBlock { block, contents }
     Progress { ring, epoch, view, certified, fit, busy, delay_ms, has_content_before, is_nearly_full }
+    Pulse { mine, yours, lateness_us, is_quick }
     Push { blocks, tip, more }
     Read { tag, delegation, ring, epoch, floor, not_before, nonce, query, span, patience_ms, held }
     Relay { from, to }
@@ -234,7 +242,7 @@ structures! {
 
 wholes! {
     Pace, Share, Wanted,
-    bool, u8, u16, u32, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
+    bool, u8, u16, u32, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
     Height, Holdings, Order, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
     Errand, keel_wire::Inline, keel_proof::LayoutProof, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }

@@ -1,0 +1,49 @@
+//! Rule L11: a server whose host takes its cores away should not lead. A quorum hides a slow voter, but every save waits
+//! for the leader.
+//!
+//! Each server says how late it wakes on average, and is compared with the (f+1)th worst of the others, whose figure is at
+//! most an honest member's. So when all are noisy nobody ails. Peaks would not do: noisy servers take turns to have the worst.
+//!
+//! The figure is only a claim. A liar that claims sickness does not lead, and one that claims health keeps every deadline.
+
+use std::time::Duration;
+
+use keel_proof::ServerId;
+
+use super::{Ctx, Pacemaker};
+
+/// A server ails above this many times the others' lateness, plus this much.
+const AILS_ABOVE: (u32, Duration) = (3, Duration::from_millis(4));
+
+/// It is well again below this, which takes five seconds after one long stall.
+const WELL_BELOW: (u32, Duration) = (2, Duration::from_micros(800));
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Health {
+    Well,
+    /// It keeps the lead if it has it, and is not given it.
+    Doubtful,
+    Ailing,
+}
+
+impl Pacemaker {
+    pub fn health_of(&self, ctx: &Ctx, server: ServerId) -> Health {
+        let lateness_of = |member| {
+            if member == self.me { ctx.vitals.own_lateness() } else { ctx.vitals.of(member).lateness }
+        };
+        let lateness = lateness_of(server);
+        if lateness <= WELL_BELOW.1 {
+            return Health::Well;
+        }
+        let mut others = Vec::from_iter(self.committee.servers().filter(|it| *it != server).map(lateness_of));
+        others.sort_unstable();
+        let usual = others.into_iter().nth_back(self.committee.faults()).unwrap_or_default();
+        if lateness > usual * AILS_ABOVE.0 + AILS_ABOVE.1 {
+            Health::Ailing
+        } else if lateness > usual * WELL_BELOW.0 + WELL_BELOW.1 {
+            Health::Doubtful
+        } else {
+            Health::Well
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! Rules L11 and L12, and the saves that meet a change of leader. Boston is the home, on the lab's round trips.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keel_adversary::Attack;
+use keel_machine::RareEvent;
+use keel_proof::{Committee, Condition, ServerId, SiteId};
+use keel_sim::{Ask, Call, Capacity, Detail, Node, Shape, Sim, SiteLink};
+use keel_wire::Message;
+use keel_wire::consensus::{ToConsensus, ToMember};
+
+use super::RING;
+
+const HOME: ServerId = ServerId(1);
+const STEP: Duration = Duration::from_millis(25);
+
+fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+/// A server that is frozen for about `length` at a time, and runs for about `between`.
+struct Freezes {
+    server: ServerId,
+    length: u64,
+    between: u64,
+    next: Duration,
+    is_frozen: bool,
+}
+
+struct Run {
+    sim: Sim,
+    freezes: Vec<Freezes>,
+    began: Duration,
+    /// Each new leader since the fault began.
+    leaders: Vec<ServerId>,
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        Self::on(seed, None)
+    }
+
+    fn on(seed: u64, links: Option<Capacity>) -> Self {
+        let sim = Sim::new(seed, Shape { links, ..Shape::tidewater("boston") }, Detail::Nothing);
+        let mut run = Self { sim, freezes: Vec::new(), began: Duration::ZERO, leaders: Vec::new() };
+        run.sim.run_for(ms(2500));
+        run.load(ms(1000 + seed * 25));
+        run.began = run.sim.now();
+        run
+    }
+
+    fn freeze(&mut self, server: ServerId, length: u64, between: u64) {
+        let next = self.sim.now() + self.sim.rng.up_to(ms(between.min(1000)));
+        self.freezes.push(Freezes { server, length, between, next, is_frozen: false });
+    }
+
+    fn thaw(&mut self) {
+        std::mem::take(&mut self.freezes).into_iter().for_each(|it| self.sim.resume(it.server));
+    }
+
+    /// Forty saves a second, two thirds of them from the home.
+    fn load(&mut self, time: Duration) {
+        let sim = &mut self.sim;
+        let until = sim.now() + time;
+        while sim.now() < until {
+            for it in self.freezes.iter_mut() {
+                if it.next <= sim.now() {
+                    it.is_frozen = !it.is_frozen;
+                    let usual = if it.is_frozen { it.length } else { it.between };
+                    it.next = sim.now() + ms(usual / 2) + sim.rng.up_to(ms(usual));
+                    if it.is_frozen { sim.pause(it.server) } else { sim.resume(it.server) }
+                }
+            }
+            let user = if sim.rng.percent(66) { HOME.0 as usize } else { sim.rng.below(sim.shape.sites()) };
+            let file = sim.file(&sim.history.calls.len().to_string());
+            sim.ask(user, Ask::Save(file, vec![1; 4000].into(), Condition::Always));
+            sim.run_for(STEP);
+            if sim.leader(RING) != self.leaders.last().copied().unwrap_or(HOME) {
+                self.leaders.push(sim.leader(RING));
+            }
+        }
+    }
+
+    /// The 99th percentile and the longest of the waits, in ms, beyond what the network costs without the home and any other that is down.
+    fn needless(&mut self) -> (u128, u128) {
+        self.thaw();
+        let sim = &mut self.sim;
+        assert!(sim.run_until(ms(5000), |sim| sim.history.calls.iter().all(|call| call.ended.is_some())));
+        assert_eq!(sim.check(), Ok(()));
+        let whole = &sim.directory.rings[&RING];
+        let rest = Committee {
+            members: Vec::from_iter(
+                whole.members[1..].iter().filter(|it| sim.is_running(it.server)).cloned(),
+            ),
+            ..Committee::clone(whole)
+        };
+        let needless = |call: &Call| {
+            assert!(call.outcome().is_some(), "{call:?} failed");
+            let site = SiteId(call.user as u16);
+            let cost = |it: &Committee| sim.directory.save_time(it, it.members[0].site, site, whole.quorum());
+            let wait = call.ended.as_ref().unwrap().0.at - call.began.at;
+            wait.saturating_sub(cost(whole).max(cost(&rest))).as_millis()
+        };
+        let calls = sim.history.calls.iter().filter(|call| call.began.at + ms(500) >= self.began);
+        let mut waits = Vec::from_iter(calls.map(needless));
+        waits.sort_unstable();
+        let figures = (waits[waits.len() * 99 / 100], waits[waits.len() - 1]);
+        println!(
+            "{}: needless {figures:?}, leaders {:?}",
+            std::thread::current().name().unwrap(),
+            self.leaders
+        );
+        figures
+    }
+}
+
+#[test]
+fn a_killed_leader_is_replaced_as_its_connections_close() {
+    for seed in 0..3 {
+        let mut run = Run::new(seed);
+        run.sim.kill(HOME);
+        run.load(ms(1000));
+        assert!(run.needless().1 <= 220 && run.leaders.len() == 1);
+    }
+}
+
+#[test]
+fn no_save_waits_long_for_a_leader_that_falls_silent() {
+    for seed in 0..3 {
+        let mut run = Run::new(seed);
+        run.sim.cut_power(HOME);
+        run.load(ms(15_000));
+        let (p99, longest) = run.needless();
+        assert!(p99 <= 150 && longest <= 350 && run.leaders.len() == 1);
+    }
+}
+
+#[test]
+fn a_leader_and_its_heir_that_are_killed_together_cost_one_change() {
+    let mut run = Run::new(0);
+    [HOME, ServerId(2)].into_iter().for_each(|server| run.sim.kill(server));
+    run.load(ms(2000));
+    run.needless();
+    assert_eq!(run.leaders, [ServerId(3)]);
+}
+
+#[test]
+fn a_home_that_freezes_in_bursts_does_not_lead_until_it_is_well() {
+    for (seed, (length, between)) in
+        [(80, 160), (150, 450), (300, 2700), (1000, 3000)].into_iter().enumerate()
+    {
+        let mut run = Run::new(seed as u64);
+        run.freeze(HOME, length, between);
+        run.load(ms(20_000));
+        let (p99, longest) = run.needless();
+        assert!(p99 <= 100 && longest <= 350 && run.leaders.len() == 1, "frozen for {length} ms at a time");
+        assert!(run.sim.run_until(ms(20_000), |sim| sim.leader(RING) == HOME));
+    }
+}
+
+#[test]
+fn when_all_are_noisy_nobody_moves() {
+    for seed in 0..3 {
+        let mut run = Run::new(seed);
+        run.sim.shape.primaries().into_iter().for_each(|server| run.freeze(server, 100, 900));
+        run.load(ms(20_000));
+        run.needless();
+        assert_eq!(run.leaders, []);
+    }
+}
+
+#[test]
+fn a_site_that_loses_packets_keeps_the_lead() {
+    for (seed, loss_percent) in [(0, 1.0), (1, 5.0)] {
+        let mut run = Run::on(seed, Some(Capacity::campus()));
+        run.sim.degrade(SiteId(1), Some(SiteLink { loss_percent, ..SiteLink::default() }));
+        run.load(ms(20_000));
+        run.needless();
+        assert_eq!(run.leaders, []);
+    }
+}
+
+/// Each member doubts the leader, but never 2f+1 of them at once.
+#[test]
+fn links_that_stall_in_turn_change_no_leader() {
+    let (mut run, doubts) = (Run::new(0), Rc::new(Cell::new(0)));
+    let stalled = Rc::new(Cell::new(HOME));
+    let (counted, to_whom) = (Rc::clone(&doubts), Rc::clone(&stalled));
+    run.sim.lose(move |from, to, message| {
+        let is_doubt =
+            matches!(message, Message::Consensus(ToConsensus::Member { message: ToMember::Doubt(_), .. }));
+        counted.set(counted.get() + usize::from(is_doubt));
+        from == Node::Server(HOME) && to == Node::Server(to_whom.get())
+    });
+    for turn in 0..28 {
+        stalled.set(ServerId(turn % 7));
+        run.load(ms(175));
+    }
+    assert!(doubts.get() >= 24 * 6 && run.leaders.is_empty(), "{doubts:?} {:?}", run.leaders);
+}
+
+/// Around 150 ms, some members have enough doubts just as the leader is heard again.
+#[test]
+fn a_pause_of_any_length_leaves_no_member_alone_in_a_view() {
+    for length in (100..=225).step_by(25) {
+        let mut run = Run::new(0);
+        run.sim.pause(HOME);
+        run.load(ms(length));
+        run.sim.resume(HOME);
+        run.load(ms(500));
+        let since = run.sim.now();
+        run.load(ms(1100));
+        assert!(run.sim.members(RING).iter().all(|it| run.sim.has_voted_since(*it, since)), "{length} ms");
+        assert!(length > 120 || run.leaders.is_empty(), "a hiccup of {length} ms cost the leader its place");
+    }
+}
+
+#[test]
+fn liars_that_claim_sickness_and_doubt_the_leader_change_nothing() {
+    let mut run = Run::new(0);
+    run.sim.attack(&[ServerId(2), ServerId(3)], Attack::FeignSickness);
+    run.load(ms(5000));
+    assert!(run.needless().1 <= 20 && run.leaders.is_empty());
+    // Nor do they hide a leader that is really sick, or get its place.
+    run.freeze(HOME, 80, 160);
+    run.load(ms(8000));
+    assert!(run.leaders.len() == 1 && !run.sim.is_liar(run.leaders[0]), "{:?}", run.leaders);
+}
+
+#[test]
+fn liars_that_claim_health_do_not_make_a_noisy_leader_resign() {
+    let mut run = Run::new(0);
+    run.sim.attack(&[ServerId(2), ServerId(3)], Attack::FeignHealth);
+    run.sim.shape.primaries().into_iter().for_each(|server| run.freeze(server, 100, 900));
+    run.load(ms(20_000));
+    assert!(run.leaders.is_empty() && !run.sim.rare.contains_key(&RareEvent::Resigned));
+}
+
+#[test]
+fn a_sick_leader_that_claims_health_gets_the_lead_ever_more_rarely() {
+    let mut run = Run::new(0);
+    run.sim.attack(&[HOME], Attack::FeignHealth);
+    run.freeze(HOME, 1000, 3000);
+    run.load(ms(45_000));
+    run.needless();
+    assert!(run.leaders.iter().filter(|leader| **leader == HOME).count() <= 3, "{:?}", run.leaders);
+}
+
+/// The client has no certificate yet, and so takes the home for the leader.
+#[test]
+fn a_client_that_knows_only_a_past_leader_does_not_wait_for_it() {
+    let mut sim = Sim::new(0, Shape::tidewater("boston"), Detail::Nothing);
+    sim.run_for(ms(3000));
+    sim.cut_power(HOME);
+    sim.run_for(ms(3000));
+    let began = sim.now();
+    for user in 0..sim.shape.sites() {
+        for nth in 0..6 {
+            sim.ask(
+                user,
+                Ask::Save(sim.file(&format!("{user}-{nth}")), vec![1; 4000].into(), Condition::Always),
+            );
+        }
+    }
+    assert!(Run { sim, freezes: Vec::new(), began, leaders: Vec::new() }.needless().1 <= 60);
+}
+
+#[test]
+fn an_idle_cluster_sends_ten_heartbeats_a_second_and_no_doubts() {
+    let (mut run, sent) = (Run::new(0), Rc::new(Cell::new(0)));
+    run.sim.run_for(ms(3000));
+    let counted = Rc::clone(&sent);
+    run.sim.lose(move |_, _, message| {
+        let is_new = matches!(
+            message,
+            Message::Consensus(
+                ToConsensus::Heartbeat(..) | ToConsensus::Member { message: ToMember::Doubt(_), .. }
+            )
+        );
+        counted.set(counted.get() + usize::from(is_new));
+        false
+    });
+    run.sim.run_for(ms(10_000));
+    assert_eq!(sent.get(), 7 * 6 * 100);
+}
