@@ -18,6 +18,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
 - [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are
 - [One deadline for a leader](one-deadline.md): measured delay with no cap, and late blocks that get fewer
+- [Leaving a leader](leaving-a-leader.md): resigning, doubts, and couriers for new clients
 - [Two slow leaders](two-slow-leaders.md): the attack's first 300 ms, and what a second witness costs
 - [One scheduler for a link](one-scheduler-for-a-link.md): bulk goes last, and why reads stayed slow after a pause
 - [One busy ring](one-busy-ring.md): what bounds it, and what several cores can do for a serial chain

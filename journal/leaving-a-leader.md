@@ -1,0 +1,69 @@
+# Leaving a leader
+
+**Decided:** a leader that wakes late resigns, and silence is a *doubt* that lapses when the leader is heard. A witness forwards a save that went to a past leader. A secondary carries a new client's save.
+**Status:** holds in the simulator. It has not been timed on an idle machine. **Code:** `consensus/src/pacemaker/{vitals,health,silence}.rs`, `replica/forward.rs`, `reads/src/courier.rs`.
+
+## The problem
+
+[On separate machines](where-the-time-goes.md) the slowest saves followed whichever primary lost its cores. `lab/stress/stress.py` shows that on one. A leader that froze for 150 ms at a time was never replaced.
+One that froze for a second was brought home again and again. A dead one was noticed after 510 ms, and a few saves then waited for 1.4 s.
+
+## What each change gains
+
+Simulated, by `sim/tests/views/sick_leaders.rs`: Boston leads seven members on the lab's round trips, at 40 saves a second. Processors are free. The figures are needless waits in ms, of the first seed.
+Each row has one change switched off. They were taken before credit gave way to the rate.
+
+| | killed: longest | silent: p99, longest | frozen 80 ms in 240: p99 | a client that knows a past leader |
+|---|---|---|---|---|
+| all off | 592 | 449, 592 | 119 | 343 |
+| **all on** | **154** | **111, 242** | **44** | **9** |
+| no resigning | 154 | 111, 242 | 119, and three changes | 9 |
+| no pulses | 153 | 419, 562 | 44 | 8 |
+| no notice of a closed connection | 242 | 111, 242 | 44 | 9 |
+| a witness ignores whom the client sent to | 154 | 170, 242 | 44 | 344 |
+| no advice to the client | 184 | 125, 272 | 44 | 9 |
+
+With all on, freezes of 150, 300 and 1,000 ms each give a p99 of 87 and one change of leader. With every primary noisy, or 5% of the home's packets lost, no leader changes. An idle cluster sends as many heartbeats as before, and no doubts.
+
+On a busy machine, one run each of `first-saves-f2`: the median excess of a first save from a site with no member fell from 233 ms to 29. Separate clients' p99 excess fell from 238 to 68, where shared ones had 29 and 42.
+The other rows were run at a load average of 150, and were overloaded before their faults began. They show nothing.
+
+## Health
+
+- **Only the loop's stalls count.** The study's trial averaged the whole measured delay, in which lost packets and a slow disk count too. Neither is a reason to move.
+- **Each server samples at its heartbeats.** Sampling at every timer would make leaders, which have more, look worse than others who are as noisy.
+- **The heartbeat has a figure, and no verdict.** Two thresholds then give the hysteresis with no state.
+- **A ban for absence doubles only to 55 s.** Without doubling, a liar that claims health could stall its ring every five seconds. Without the cap, a few hiccups could exile a healthy home for a day.
+
+## Silence
+
+| option | why not |
+|---|---|
+| heartbeats every 25 ms | four times the idle cost |
+| no pulses, and a heartbeat that is 50 ms late | up to 150 ms to notice (by arithmetic) |
+| a plain complaint after 100 ms | Complaints last for 1.5 s, so six links that each lose a packet would depose the leader. |
+| enter the next view at once | It saves 58 ms by arithmetic, but each lost packet could make a stray. |
+| **a pulse at 50 ms from busy leaders, and doubts** | chosen |
+
+A doubt needs a hop to reach the others, so a leader survives about 150 ms of silence and a dead one costs no more.
+
+## Telling the client
+
+Naming the new leader would let a lying witness send the client to its accomplice. It would gain little, since the witness forwards with no detour. So the advice only makes a client at the old leader's site gather votes.
+
+## What failed
+
+- **A full loop looks sick and silent.** On processors 100 and 200 times slower, two trials of overload then lost leaders. A loop that is 80% busy now neither counts stalls nor promises pulses.
+  ⚠ A wait for a core counts as busy. So a leader that is starved *and* at its peak may escape both rules, and that is the case of the separate machines. The driver should report its processor time, so that the two can be told apart.
+- **Pulses by weight** were sent for one large save. That shifted the simulator's random numbers, and `any_two_slow_relays_of_a_chain_are_gone_round` failed for relays 0 and 3. Pulses now go by count, and it passes. The weakness of the detours remains.
+- **The rash leader's seed 261** gave 411 ms against its bar of 400 on one base, and 304 on the next, with the same rules. Two changes of view cost the home's saves about 600 ms, as before.
+- A copy that was sent as best effort was marked as sent, so its later guarantee never reached the leader. An existing test caught that.
+
+## Next steps
+
+1. Run `stress.py grey clean first --seeds 3` and the killed and attacked peaks on an idle machine. `stress.py` now draws its freezes from the seed.
+2. Tell starved from overloaded, as above.
+3. Two slow leaders: try sending a neglected save whole while the pool is small. The study's trial went from 491 to 207 ms so. Watch the narrow links.
+4. Reads: tell the reads part of `Health`, send `Crowded`, and have secondaries follow and fetch from another member. Not begun.
+5. Lost packets: not begun. [Votes twice](tcp-or-quic.md) once gained 25 ms at 1%. A busy connection at 5% is nearly always waiting for a packet, so two may gain little.
+6. The heartbeat's deadline in rule L4 stays, for idle and overloaded leaders. No timer could be deleted.
