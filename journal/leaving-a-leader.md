@@ -26,6 +26,7 @@ Each row has one change switched off. They were taken before credit gave way to 
 With all on, freezes of 150, 300 and 1,000 ms each give a p99 of 87 and one change of leader. With every primary noisy, or 5% of the home's packets lost, no leader changes. An idle cluster sends as many heartbeats as before, and no doubts.
 
 On a busy machine, one run each of `first-saves-f2`: the median excess of a first save from a site with no member fell from 233 ms to 29. Separate clients' p99 excess fell from 238 to 68, where shared ones had 29 and 42.
+With real processes and one save a second, a killed leader's heir began its view after 147 ms, against 744 (one run each). On an idle link the built-in wide area does not delay a close, which flatters that by up to 50 ms.
 The other rows were run at a load average of 150, and were overloaded before their faults began. They show nothing.
 
 ## Health
