@@ -1,7 +1,7 @@
 # Leaving a leader
 
 **Decided:** a leader that wakes late resigns, and silence is a *doubt* that lapses when the leader is heard. A witness forwards a save that went to a past leader. A secondary carries a new client's save.
-**Status:** holds in the simulator. It has not been timed on an idle machine. **Code:** `consensus/src/pacemaker/{vitals,health,silence}.rs`, `replica/forward.rs`, `reads/src/courier.rs`.
+**Status:** two tests of overload fail ([below](#next-steps)). It has not been timed on an idle machine. **Code:** `consensus/src/pacemaker/{vitals,health,silence}.rs`, `replica/forward.rs`, `reads/src/courier.rs`.
 
 ## The problem
 
@@ -61,6 +61,10 @@ Naming the new leader would let a lying witness send the client to its accomplic
 - A copy that was sent as best effort was marked as sent, so its later guarantee never reached the leader. An existing test caught that.
 
 ## Next steps
+
+Since the rate replaced credit, `a_copy_behind_links_of_15_mbit_s_replaces_no_leader` and `a_long_overload_of_slow_processors_replaces_no_leader` each lose a leader. Both passed under credit, and neither is traced.
+For the first we suspect that pulses queue behind blocks on the leader's own link, and so are late to all members at once. Try adding twice the queue of the member's `LinkProbe` in `silent_from`, and promising no pulses while the uplink is limited.
+For the second, the 80% rule may begin too late. Print `sim.rare` first. Then:
 
 1. Run `stress.py grey clean first --seeds 3` and the killed and attacked peaks on an idle machine. `stress.py` now draws its freezes from the seed.
 2. Tell starved from overloaded, as above.
