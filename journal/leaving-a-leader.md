@@ -62,9 +62,13 @@ Naming the new leader would let a lying witness send the client to its accomplic
 
 ## Next steps
 
-Since the rate replaced credit, `a_copy_behind_links_of_15_mbit_s_replaces_no_leader` and `a_long_overload_of_slow_processors_replaces_no_leader` each lose a leader. Both passed under credit, and neither is traced.
-For the first we suspect that pulses queue behind blocks on the leader's own link, and so are late to all members at once. Try adding twice the queue of the member's `LinkProbe` in `silent_from`, and promising no pulses while the uplink is limited.
-For the second, the 80% rule may begin too late. Print `sim.rare` first. Then:
+Since the rate replaced credit, `a_copy_behind_links_of_15_mbit_s_replaces_no_leader` and `a_long_overload_of_slow_processors_replaces_no_leader` each lose a leader. Both passed under credit.
+We blamed pulses that queue behind blocks, and were wrong. In both, the members complain of a *late request* (rule L4), and both still fail when they ignore silence.
+
+- The copy fails in seed 18 of 20, at 11.5 s, with no resignation. Pulses are still sent in that experiment. They shift the random numbers and double the samples of the delay, so try without them next.
+- The overload loses ring 3's leader at 58 s, after the burst, while the complainers are 30% to 50% busy. If they ignore silence, that leader resigns at 61 s instead, and ring 0's at 64 s. We do not know whether by rule L6 or L11.
+
+320 new seeds of the storms pass, from 7,000,000. Then:
 
 1. Run `stress.py grey clean first --seeds 3` and the killed and attacked peaks on an idle machine. `stress.py` now draws its freezes from the seed.
 2. Tell starved from overloaded, as above.
