@@ -19,7 +19,7 @@ use keel_machine::flow::RateLimit;
 use keel_machine::{Instant, LinkProbe, RareEvent};
 use keel_proof::{RequestKey, ServerId, Time};
 
-use super::delay::Lateness;
+use super::delay::{Lateness, Peaks};
 use super::grace::Grace;
 use super::health::Health;
 use super::next_leader::SUSPECTED_FOR;
@@ -83,6 +83,8 @@ pub(super) struct Clocks {
     silence: Lateness,
     /// What the members' measurements add to a save, as of the last check.
     delay: Duration,
+    /// The peaks of [`Self::standing_queue`].
+    queues: Peaks,
     our_link: Option<LinkProbe>,
     /// The part of the delay that we put down to lost packets, and when we last did.
     losses: (Duration, Instant),
@@ -121,6 +123,7 @@ impl Clocks {
             started: now,
             silence: Lateness::default(),
             delay: Duration::ZERO,
+            queues: Peaks::default(),
             our_link: None,
             losses: (Duration::ZERO, now),
             last_certified: Some(now),
@@ -188,6 +191,12 @@ impl Clocks {
 
     pub fn delay(&self) -> Duration {
         self.delay
+    }
+
+    /// A short delay is a hiccup, which a save meets once. Beyond the spacing of heartbeats it is a standing queue, in which
+    /// a save also waits for the block before its own.
+    fn standing_queue(&self) -> Duration {
+        self.delay.saturating_sub(HEARTBEAT)
     }
 
     pub fn has_certified(&self) -> bool {
@@ -299,6 +308,7 @@ impl Pacemaker {
             self.clocks.losses = (losses, now);
             self.clocks.delay += link.queueing.min(HEARTBEAT).max(losses) * 2;
         }
+        self.clocks.queues.note(now, self.clocks.standing_queue());
     }
 
     fn has_quorum(&self, now: Instant) -> bool {
@@ -368,10 +378,15 @@ impl Pacemaker {
         began.max(self.clocks.started) + cost + self.allowance()
     }
 
-    /// What a deadline allows beyond the network's time. A short delay is a hiccup, which a save meets once. Beyond the spacing
-    /// of heartbeats it is a standing queue, in which a save also waits for the block before its own.
+    /// A request that has stood in a queue is late by that much, even if the queue has since drained.
+    fn request_deadline(&self, forwarded: Instant, cost: Duration) -> Instant {
+        let drained = self.clocks.queues.worst_since(forwarded).saturating_sub(self.clocks.standing_queue());
+        self.deadline(forwarded, cost) + drained * 2
+    }
+
+    /// What a deadline allows beyond the network's time.
     fn allowance(&self) -> Duration {
-        SLACK + self.clocks.delay + self.clocks.delay.saturating_sub(HEARTBEAT)
+        SLACK + self.clocks.delay + self.clocks.standing_queue()
     }
 
     /// How long a leader may let requests gather for a block, and still be well within its deadlines.
@@ -451,7 +466,7 @@ impl Pacemaker {
     fn excuse_overdue(&mut self, ctx: &mut Ctx) {
         let cost = self.save_time(ctx);
         while let Some(&(forwarded, request)) = self.clocks.best_effort.front()
-            && self.deadline(forwarded, cost) < ctx.now
+            && self.request_deadline(forwarded, cost) < ctx.now
         {
             self.clocks.best_effort.pop_front();
             ctx.effects.push(Effect::StopTiming(request));
@@ -469,7 +484,7 @@ impl Pacemaker {
             if let Some(pending) =
                 requests.pool.get(&request).filter(|pending| pending.forwarded == Some(forwarded))
             {
-                let deadline = self.deadline(forwarded, cost);
+                let deadline = self.request_deadline(forwarded, cost);
                 if ctx.now <= deadline {
                     return Some(deadline);
                 }
@@ -497,7 +512,8 @@ impl Pacemaker {
             Class::BestEffort => &self.clocks.best_effort,
         };
         let cost = self.save_time(ctx);
-        let overdue = timed.partition_point(|(forwarded, _)| self.deadline(*forwarded, cost) < ctx.now);
+        let overdue =
+            timed.partition_point(|(forwarded, _)| self.request_deadline(*forwarded, cost) < ctx.now);
         self.clocks.relay_turns.take(ctx.now, pool, timed.range(..overdue))
     }
 

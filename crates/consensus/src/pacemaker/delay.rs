@@ -9,7 +9,7 @@
 //!
 //! There is no cap. Whatever an honest member measures, f liars could make the ring wait for that member anyway.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use keel_machine::Instant;
@@ -47,6 +47,25 @@ impl Lateness {
         } else {
             Self { period_ends: now + MEMORY, ..Self::default() }
         }
+    }
+}
+
+/// No peak excuses a request for longer than this after it has passed.
+const PEAKS_KEPT_FOR: Duration = Duration::from_secs(2);
+
+/// The recent delays that no later one has matched, oldest and so highest first.
+#[derive(Default)]
+pub(super) struct Peaks(VecDeque<(Instant, Duration)>);
+
+impl Peaks {
+    pub fn note(&mut self, now: Instant, delay: Duration) {
+        while self.0.pop_front_if(|(at, _)| now.since(*at) > PEAKS_KEPT_FOR).is_some() {}
+        while self.0.pop_back_if(|(_, peak)| *peak <= delay).is_some() {}
+        self.0.push_back((now, delay));
+    }
+
+    pub fn worst_since(&self, since: Instant) -> Duration {
+        self.0.iter().find(|(at, _)| *at >= since).map_or(Duration::ZERO, |(_, peak)| *peak)
     }
 }
 
