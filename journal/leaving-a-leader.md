@@ -1,7 +1,7 @@
 # Leaving a leader
 
 **Decided:** a leader that wakes late resigns, and silence is a *doubt* that lapses when the leader is heard. A witness forwards a save that went to a past leader. A secondary carries a new client's save.
-**Status:** two tests of overload fail ([below](#next-steps)). It has not been timed on an idle machine. **Code:** `consensus/src/pacemaker/{vitals,health,silence}.rs`, `replica/forward.rs`, `reads/src/courier.rs`.
+**Status:** it has not been timed on an idle machine. **Code:** `consensus/src/pacemaker/{vitals,health,silence}.rs`, `replica/forward.rs`, `reads/src/courier.rs`.
 
 ## The problem
 
@@ -60,15 +60,27 @@ Naming the new leader would let a lying witness send the client to its accomplic
 - **The rash leader's seed 261** gave 411 ms against its bar of 400 on one base, and 304 on the next, with the same rules. Two changes of view cost the home's saves about 600 ms, as before.
 - A copy that was sent as best effort was marked as sent, so its later guarantee never reached the leader. An existing test caught that.
 
+## A queue that drains
+
+Once the rate had replaced credit, `a_copy_behind_links_of_15_mbit_s_replaces_no_leader` and `a_long_overload_of_slow_processors_replaces_no_leader` each lost a leader.
+We blamed pulses that queue behind blocks, and then the witness that forwards at once. Both guesses were wrong. With those, silence and health all switched off, each test still failed, on another seed.
+
+The fault was in rule L4. A request's deadline used the delay *of the moment*. In one trace the delay fell from 436 ms to 236, and a request went from 87 ms overdue to 537 between two checks.
+So an overload's end, or a dip in a noisy delay, spent an honest leader's grace. Now a request is allowed the longest standing queue that it has met in the last 2 s.
+
+| with the new rules off | the copy, about 30 seeds: complaints, and seeds that lose a leader | the overload, seed 3: leaders lost |
+|---|---|---|
+| as it was | 18, 1 | 1 |
+| a grace that grows with the queue | 8, 0 | 0 |
+| **the queue that the request met** | **1, 0** | **0** |
+| both | 0, 0 | 0 |
+
+We left the larger grace out, since a liar would get it too and the other change ends the cause. With the new rules on, 90 seeds of the copy and 7 of the overload bring no complaint.
+A delay under 100 ms is not remembered, so a healthy ring's deadlines are as they were. The bound of 2 s keeps a long outage from excusing a censor for twice as long again.
+
 ## Next steps
 
-Since the rate replaced credit, `a_copy_behind_links_of_15_mbit_s_replaces_no_leader` and `a_long_overload_of_slow_processors_replaces_no_leader` each lose a leader. Both passed under credit.
-We blamed pulses that queue behind blocks, and were wrong. In both, the members complain of a *late request* (rule L4), and both still fail when they ignore silence.
-
-- The copy fails in seed 18 of 20, at 11.5 s, with no resignation. Pulses are still sent in that experiment. They shift the random numbers and double the samples of the delay, so try without them next.
-- The overload loses ring 3's leader at 58 s, after the burst, while the complainers are 30% to 50% busy. If they ignore silence, that leader resigns at 61 s instead, and ring 0's at 64 s. We do not know whether by rule L6 or L11.
-
-320 new seeds of the storms pass, from 7,000,000. Then:
+320 new seeds of the storms passed, from 7,000,000, before that change.
 
 1. Run `stress.py grey clean first --seeds 3` and the killed and attacked peaks on an idle machine. `stress.py` now draws its freezes from the seed.
 2. Tell starved from overloaded, as above.
