@@ -112,6 +112,11 @@ impl Checkpointer {
         file.iter().try_for_each(|file| file.write(&stored))?;
         let inherited_nodes =
             InheritedNodes::open(index.clone(), Arc::clone(&nodes), stored.ancestors.clone(), shared.role);
+        // ⚠ Rule X10. With a mark nothing walks the map, so nothing else would show that a part of it has gone.
+        let lengths: BTreeMap<RingId, BTreeMap<u32, u64>> = index.intact(Table::Segments)?;
+        if lengths.iter().any(|(ring, lengths)| !nodes.archive(*ring).has_all(lengths)) {
+            shared.kept.marks.on_loss()?;
+        }
         let began = Instant::now();
         for (ring, checkpoint) in &stored.checkpoints {
             nodes.archive(*ring).read(&checkpoint.certificate.header.root)?;
@@ -195,6 +200,10 @@ impl Checkpointer {
             self.written.extend((!goes_back).then_some((ring, written)));
             let checkpoint = Checkpoint::of(snapshot);
             batch.insert(Table::Checkpoints, &ring, &checkpoint);
+            // Only a primary has marks, and this file.
+            if self.file.is_some() {
+                batch.insert(Table::Segments, &ring, &self.nodes.archive(ring).lengths()?);
+            }
             self.stored.checkpoints.insert(ring, checkpoint);
             self.latest.insert(ring, header.clone());
         }
@@ -218,6 +227,7 @@ impl Checkpointer {
         let index = self.index.clone();
         let mut batch = index.batch();
         batch.remove(Table::Checkpoints, &ring);
+        batch.remove(Table::Segments, &ring);
         self.stored.checkpoints.remove(&ring);
         self.inherited_nodes.end(ring, &mut batch);
         self.latest.remove(&ring);

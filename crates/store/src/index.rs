@@ -52,6 +52,8 @@ pub enum Table {
     Fallbacks,
     /// How far each ring's content is known to be whole (rule X10).
     Whole,
+    /// The lengths of each ring's segments of nodes, as of its latest checkpoint.
+    Segments,
 }
 
 /// Clones share one index.
@@ -383,7 +385,9 @@ mod tests {
     #[test]
     fn the_byte_of_every_table() {
         use Table::*;
-        for table in [Chunks, Packs, Checkpoints, Leases, Losses, InheritedNodes, Scrub, Fallbacks, Whole] {
+        for table in
+            [Chunks, Packs, Checkpoints, Leases, Losses, InheritedNodes, Scrub, Fallbacks, Whole, Segments]
+        {
             let pinned = match table {
                 Chunks => 0,
                 Packs => 1,
@@ -394,6 +398,7 @@ mod tests {
                 Scrub => 6,
                 Fallbacks => 7,
                 Whole => 8,
+                Segments => 9,
             };
             assert_eq!((encode(&table), table as u8), (vec![pinned], pinned));
         }

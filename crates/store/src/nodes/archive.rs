@@ -229,6 +229,26 @@ impl Archive {
         self.writer.lock().as_mut().map_or(Ok(()), |writer| writer.sync(self.files.device))
     }
 
+    /// The durable length of each segment that is not retired.
+    pub fn lengths(&self) -> io::Result<BTreeMap<u32, u64>> {
+        let mut writer = self.writer.lock();
+        let segments = self.segments.lock().clone();
+        let in_use = segments.iter().filter(|(_, segment)| !segment.is_retired);
+        let mut lengths = BTreeMap::from_iter(in_use.map(|(number, segment)| (*number, segment.length)));
+        if let Some(writer) = writer.as_mut() {
+            writer.sync(self.files.device)?;
+            lengths.insert(writer.number, writer.table.length.into());
+        }
+        Ok(lengths)
+    }
+
+    /// Whether a start has found all that these [lengths](Self::lengths) cover.
+    pub fn has_all(&self, lengths: &BTreeMap<u32, u64>) -> bool {
+        let is_read = self.partly_read.lock().is_empty();
+        let is_there = |(number, length): (&u32, &u64)| self.path(*number).metadata().is_ok_and(|it| it.len() >= *length);
+        is_read && lengths.iter().all(is_there)
+    }
+
     /// The size of the segments that are closed and not retired.
     pub fn bytes(&self) -> u64 {
         self.segments

@@ -3,9 +3,10 @@
 use std::fs;
 
 use keel_machine::{Part, Write};
+use keel_proof::state::State;
 use keel_proof::{Blob, Role};
 
-use crate::fixture::{RING, Running, Server, chunk};
+use crate::fixture::{RING, Running, Server, chunk, saved};
 use crate::{files_in, scribble};
 
 fn note() -> Blob {
@@ -43,6 +44,34 @@ fn a_lost_or_short_pack_or_a_rebuilt_index_voids_the_note_for_good() {
             _ => fs::remove_dir_all(server.path("index")).unwrap(),
         }
         (0..2).for_each(|_| assert_eq!(server.start().store.disk().whole(RING), None, "{loss}"));
+    }
+}
+
+#[test]
+fn a_lost_or_short_file_of_the_map_voids_the_note() {
+    for loss in ["none", "first", "last", "short"] {
+        let server = Server::new(Role::Primary);
+        let running = server.start();
+        let mut state = State::empty(running.store.disk().nodes(RING));
+        for (height, files) in [(1, 0..20_000), (2, 20_000..20_100)] {
+            state = saved(&state, files);
+            running.checkpoint(server.certify(height, &state));
+        }
+        mark(&running, 0);
+        drop(running);
+        let mut segments = files_in(&server.path("nodes"));
+        segments.retain(|path| path.extension().is_none());
+        segments.sort();
+        let [first, .., last] = &segments[..] else { panic!("the map has one file") };
+        match loss {
+            "first" => fs::remove_file(first).unwrap(),
+            "last" => fs::remove_file(last).unwrap(),
+            "short" => fs::File::options().write(true).open(first).unwrap().set_len(100_000).unwrap(),
+            _ => {}
+        }
+        (0..2).for_each(|_| {
+            assert_eq!(server.start().store.disk().whole(RING).is_some(), loss == "none", "{loss}")
+        });
     }
 }
 
