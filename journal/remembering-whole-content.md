@@ -15,7 +15,7 @@ A member did not count until it had compared every version with its chunks, at 1
 | walk the nodes whose serial number is above the mark's | It asks only for live versions. But a branch does not list its children's serials, so each changed leaf costs a read of all its siblings. A minute at 5,000 scattered saves a second is then the whole of a map of 5 million. Not built. |
 | compare the two trees | The mark's nodes are collected after two minutes. Not built. |
 | a list of the saves that the backfill has yet to gather, stored with the mark | It must be written before each checkpoint, by another thread, and says nothing of an absence. Not built. |
-| read the blocks since, which [are on disk now](replaying-from-disk.md) (kept) | The hashes prove that none is missing. A run notes which saves were refused, since outcomes last only minutes. |
+| read the blocks since, which [are on disk now](replaying-from-disk.md) (kept) | The hashes prove that none is missing. A run has its outcomes, since those in the state last only minutes. |
 
 The price is that a block may name content which has expired since, and which nobody has. Only a full pass can tell that from a loss. So a member that was away for long, from a ring that keeps no history, votes at once and counts only after a pass. That first pass now has an eighth of the usual pause.
 

@@ -15,7 +15,7 @@ so at some hundreds of saves a second no round ever ended within 15 s ([SC2](bug
 | where the blocks lie | Files of 1 MiB for each ring, named by height and time. A start lists the names and reads nothing. A thread of their own writes them, and drops what it cannot keep up with. | The vote log has them already, but also has the keys, which must be shredded, and all rings mixed. One file for all rings needs an index. The pack writer's and the checkpoints' threads can both stall a vote. |
 | their content | None. The sender attaches what its packs still have. | With it, each small file would be written a third time, and an erasure would have to find it. A block cannot be cut, since its header has the batch's hash. |
 | content that has expired | A block that is over 15 s old may come without it. The member then checks its content, as after any gap. | To refuse such a block sends every ring that keeps no history back to copying. To take an omission only from f+1 peers moves each such range f+1 times. |
-| what an erasure does | Nothing more. The bytes were never in the blocks, and the name and labels leave with them within the hour, as the bytes leave the packs. | Dropping the blocks up to the erasure lets one owner, who erases a scratch version each minute, bring SC2 back. |
+| what an erasure does | The bytes were never in the blocks, and a sender leaves them out ([CU2](bugs/CU2.md)). The name and labels leave with the blocks. | Dropping the blocks up to the erasure lets one owner, who erases a scratch version each minute, bring SC2 back. |
 | a copy that takes over an hour | Blocks stay for up to a day while a live member is unfit, or a server sends SYNC. The bound in bytes always holds. | Take the map first, and fetch the content while following. That would delete the transfer's refill, but needs a durable "may not vote yet". Not built. |
 | when to give up | On a denial, once every peer has failed. Silence only doubles the patience. After 30 s without a final block. | By the gap's age, as before, which needs all members to keep the same time. |
 

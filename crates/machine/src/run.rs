@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Content;
-use keel_proof::{Block, Certificate, Height, ProjectId};
+use keel_proof::state::State;
+use keel_proof::{Block, Certificate, Height, Key, KeyRange, Outcome};
 
 /// The blocks that one certificate made final, oldest first. They name their content, and do not have it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -12,8 +13,25 @@ pub struct Run {
     pub blocks: Vec<Arc<Block>>,
     /// That of the last block.
     pub certificate: Certificate,
-    /// The requests with content that were refused, in order: the block's height, and the place in its batch.
-    pub refused: Vec<(Height, u32)>,
+    /// For each block, the outcomes of its requests. A state keeps those for only minutes.
+    pub outcomes: Vec<Vec<Outcome>>,
+}
+
+/// A request that was applied, and has content.
+pub struct Save<'a> {
+    /// Its place in the batch.
+    pub index: usize,
+    pub key: &'a Key,
+    pub content: Content,
+    outcome: &'a Outcome,
+}
+
+impl Save<'_> {
+    /// Whether its version has been erased by this later state, of a ring with this range. Another version may have the same content.
+    pub fn is_erased_in(&self, later: &State, range: &KeyRange) -> bool {
+        let Outcome::Saved(number) = self.outcome else { return false };
+        range.contains(self.key) && later.is_erased(self.key, *number) == Ok(true)
+    }
 }
 
 impl Run {
@@ -26,13 +44,13 @@ impl Run {
         self.certificate.header.height
     }
 
-    /// The contents that one of its blocks has saved.
-    pub fn saved_by<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = (ProjectId, Content)> + 'a {
-        let entries = (0..).zip(&block.batch.entries);
-        let applied =
-            entries.filter(|(nth, _)| self.refused.binary_search(&(block.header.height, *nth)).is_err());
-        applied.filter_map(|(_, entry)| {
-            Some((entry.signed.request.key.project, entry.signed.request.content()?))
+    /// The saves of the block at this place in the run.
+    pub fn saves(&self, nth: usize) -> impl Iterator<Item = Save<'_>> {
+        let entries = self.blocks[nth].batch.entries.iter().zip(self.outcomes.get(nth).into_iter().flatten());
+        entries.enumerate().filter_map(|(index, (entry, outcome))| {
+            let request = &entry.signed.request;
+            let content = request.content().filter(|_| outcome.is_applied())?;
+            Some(Save { index, key: &request.key, content, outcome })
         })
     }
 
@@ -41,7 +59,9 @@ impl Run {
         if !(self.above()..self.top()).contains(&height) {
             return None;
         }
-        self.blocks.drain(..(height.0 - self.above().0) as usize);
+        let passed = (height.0 - self.above().0) as usize;
+        self.blocks.drain(..passed);
+        self.outcomes.drain(..passed.min(self.outcomes.len()));
         Some(self)
     }
 }

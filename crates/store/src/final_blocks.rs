@@ -313,7 +313,7 @@ mod tests {
         };
         let blocks = vec![block(above + 1), block(above + 2)];
         let certificate = Certificate(Arc::new(QuorumCert { header: blocks[1].header.clone(), ..blank }));
-        Run { blocks, certificate, refused: Vec::new() }
+        Run { blocks, certificate, outcomes: Vec::new() }
     }
 
     fn open_with(data: &Path, ring: RingId, heights: std::ops::Range<u64>) -> FinalBlocks {

@@ -1,7 +1,7 @@
 //! The check of what a ring has saved since its [mark](super::marks). The final blocks on our disk say what that is.
 
 use keel_machine::{Action, Disk, Instant, PrefetchClass, Snapshot};
-use keel_proof::content::Content;
+use keel_proof::content::{ChunkId, Content};
 use keel_proof::{Epoch, Hash, Header, Height, ProjectId, RingId};
 use keel_wire::admin::Inventory;
 
@@ -60,10 +60,8 @@ impl Recheck {
             contents.iter().for_each(|(_, content)| self.tally.add(content.size));
             self.refill.add(contents);
         }
-        let Some(epoch_chain) = ctx.seats.get(ring).map(|snapshot| snapshot.epoch_chain.clone()) else {
-            return Progress::Failed;
-        };
-        self.refill.poll(now, &epoch_chain, ctx, out);
+        let Some(latest) = ctx.seats.get(ring).cloned() else { return Progress::Failed };
+        self.refill.poll(now, &latest.epoch_chain, ctx, out);
         let report = std::mem::take(&mut self.refill.report);
         if report.lacking > 0 || report.has_malformed || ctx.local_chunks.disk.losses() != self.losses {
             return Progress::Failed;
@@ -72,7 +70,7 @@ impl Recheck {
         if from.0 < to {
             if self.read.is_none() && self.refill.has_room() {
                 self.read =
-                    Some(Aside::start(PrefetchClass::Bulk, out, move |disk| read(disk, ring, from, to)));
+                    Some(Aside::start(PrefetchClass::Bulk, out, move |disk| read(disk, &latest, from, to)));
             }
             Progress::UnderWay
         } else if from.1 != self.target.hash() {
@@ -86,16 +84,23 @@ impl Recheck {
     }
 }
 
-/// Reads some of the blocks after a header. `None` unless the next is its child.
-fn read(disk: &dyn Disk, ring: RingId, from: (Height, Hash), to: Height) -> Option<Piece> {
+/// Reads some of the blocks after a header. `None` unless the next is its child, or if we lack the content of an erased
+/// version. That must not be fetched, unless a full pass finds that it was moved to another name first.
+fn read(disk: &dyn Disk, latest: &Snapshot, from: (Height, Hash), to: Height) -> Option<Piece> {
     let mut piece = Piece { reached: from, contents: Vec::new() };
-    for run in disk.runs_above(ring, from.0) {
-        for block in run.blocks.iter().take_while(|block| block.header.height <= to) {
+    for run in disk.runs_above(latest.ring(), from.0) {
+        for (nth, block) in run.blocks.iter().take_while(|block| block.header.height <= to).enumerate() {
             if block.header.parent != piece.reached.1 {
                 return None;
             }
             piece.reached = (block.header.height, block.header.hash());
-            piece.contents.extend(run.saved_by(block));
+            for save in run.saves(nth) {
+                let root = ChunkId { project: save.key.project, hash: save.content.root };
+                if !disk.keeps(&root) && save.is_erased_in(&latest.state, &latest.certificate.header.range) {
+                    return None;
+                }
+                piece.contents.push((root.project, save.content));
+            }
         }
     }
     Some(piece).filter(|piece| piece.reached != from)

@@ -122,8 +122,8 @@ impl Replica {
             ctx.log(self.ring(), ReplicaRecord::QuorumCert(Arc::clone(&certificate.0)));
         }
         let blocks = Vec::from_iter(finals.iter().map(|held| Arc::clone(&held.block)));
-        let refused = finals.iter().flat_map(|held| held.refused_saves()).collect();
-        let run = Run { blocks: blocks.clone(), certificate: certificate.clone().into_inner(), refused };
+        let outcomes = finals.iter().map(|held| held.outcomes()).collect();
+        let run = Run { blocks: blocks.clone(), certificate: certificate.clone().into_inner(), outcomes };
         ctx.out.push(Action::Write(Write::Run(self.ring(), run)));
         // A follower is sent no votes.
         if self.is_member() {

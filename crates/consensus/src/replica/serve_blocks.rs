@@ -1,16 +1,19 @@
 //! Sending blocks to a peer that is catching up: by hash from the newest backwards, or in ranges. A range
 //! that is no longer in memory is read from the disk.
 
+use std::collections::BTreeSet;
 use std::iter::successors;
 use std::sync::{Arc, OnceLock};
 
 use keel_machine::{Disk, Lookup, PrefetchClass, Run, kept_runs};
 use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Block, Entry, Hash, Height, ServerId};
+use keel_proof::state::State;
+use keel_proof::{Blob, Block, Entry, Hash, Header, Height, ServerId};
 use keel_wire::consensus::{FullBlock, ToMember};
 use keel_wire::{BLOCK_MEMORY, FRAME_BYTES, PUSH_MEMORY};
 
 use super::Replica;
+use crate::blocks::block_tree::RECENT;
 use crate::blocks::orphans::{bytes_with_content, full_block_bytes, memory_with_content};
 use crate::blocks::ranges::RANGES_AHEAD;
 use crate::ctx::{Ctx, Prefetching};
@@ -74,7 +77,7 @@ impl Replica {
             }
             let runs = self.recent_range(above, up_to);
             if !runs.is_empty() || above >= self.blocks.height() {
-                self.send_range(ctx, to, answer(&*ctx.context.disk, above, runs));
+                self.send_range(ctx, to, answer(&*ctx.context.disk, above, runs, &BTreeSet::new()));
             } else if !self.read_range(ctx, to, above, up_to) {
                 self.catch_up.range_requests.push(request);
             }
@@ -96,8 +99,12 @@ impl Replica {
         }
         let slot = Arc::new(OnceLock::new());
         let work = Prefetching::Range { ring, to, answer: Arc::clone(&slot) };
+        let last = self.blocks.last();
+        let (state, header) = (last.state.clone(), last.header.clone());
         let lookup = Lookup::new(move |disk| {
-            slot.get_or_init(|| answer(disk, above, fill_answer(kept_runs(disk, ring, above), up_to)));
+            let runs = fill_answer(kept_runs(disk, ring, above), up_to);
+            let erased = erased_saves(&runs, &state, &header);
+            slot.get_or_init(|| answer(disk, above, runs, &erased));
         });
         let refused = ctx.prefetcher.start_in(PrefetchClass::Bulk, work, ANSWER_BYTES, vec![lookup], ctx.out);
         *reads += usize::from(refused.is_none());
@@ -145,12 +152,31 @@ fn fill_answer(runs: impl Iterator<Item = Run>, up_to: Height) -> Vec<Run> {
     taken
 }
 
-/// The answer to a `FetchRange`. Content that we lack is left empty.
-fn answer(disk: &dyn Disk, above: Height, runs: Vec<Run>) -> ToMember {
+/// The saves that have been erased by the state at this header, each by its height and its place in the batch. Our
+/// collector may not have found their content yet. A block that the peer may not take for old is left whole.
+fn erased_saves(runs: &[Run], state: &State, header: &Header) -> BTreeSet<(Height, usize)> {
+    let mut erased = BTreeSet::new();
+    for run in runs {
+        for (nth, block) in run.blocks.iter().enumerate() {
+            if header.time.since(block.header.time) > 2 * RECENT {
+                let saves = run.saves(nth).filter(|save| save.is_erased_in(state, &header.range));
+                erased.extend(saves.map(|save| (block.header.height, save.index)));
+            }
+        }
+    }
+    erased
+}
+
+/// The answer to a `FetchRange`. Content that we lack, or that is erased, is left empty.
+fn answer(disk: &dyn Disk, above: Height, runs: Vec<Run>, erased: &BTreeSet<(Height, usize)>) -> ToMember {
     let certificate = runs.last().map(|run| run.certificate.clone());
     let blocks = Vec::from_iter(runs.into_iter().flat_map(|run| run.blocks));
-    let entries = blocks.iter().flat_map(|block| &block.batch.entries);
-    let chunks = Vec::from_iter(entries.map(|entry| kept_inline(disk, entry)));
+    let mut chunks = Vec::new();
+    for block in &blocks {
+        for (index, entry) in block.batch.entries.iter().enumerate() {
+            chunks.push(kept_inline(disk, entry).filter(|_| !erased.contains(&(block.header.height, index))));
+        }
+    }
     let mut read = disk.chunks(&Vec::from_iter(chunks.iter().flatten().copied())).into_iter();
     let mut contents = chunks.iter().map(|chunk| chunk.and_then(|_| read.next()?).unwrap_or_default().into());
     let with_content = |block: Arc<Block>| FullBlock {

@@ -139,6 +139,33 @@ fn a_replay_goes_on_past_content_that_has_expired_and_so_does_a_restart() {
     assert_eq!(sim.check(), Ok(()));
 }
 
+#[test]
+fn a_replay_brings_no_erased_bytes_though_the_peers_have_yet_to_collect_them() {
+    let mut shape = Shape { blocks_kept_for: secs(3600), secondaries: Vec::new(), ..Shape::tolerating(1) };
+    shape.periods.rest = secs(3600);
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    save(&mut sim, 0, 60_000);
+    // A restart has each member count those bytes, beside which the erased ones are not worth a pass.
+    for server in servers(0..4) {
+        sim.run_for(secs(5));
+        sim.kill(server);
+        sim.start(server);
+    }
+    sim.run_for(secs(25));
+    sim.kill(AWAY);
+    save_as(&mut sim, "secret", b"erased");
+    save_as(&mut sim, "secret", b"harmless");
+    let erase = Ask::Administer(sim.file("secret"), Op::Erase(VersionNumber(1)));
+    assert!(sim.call(0, erase).outcome().unwrap().is_applied());
+    sim.run_for(secs(80));
+    let (project, erased) = (sim.projects[0], Hash::of_bytes(b"erased"));
+    assert!(sim.holds(ServerId(0), project, erased));
+    sim.start(AWAY);
+    assert!(!sim.run_until(secs(20), |sim| sim.holds(AWAY, project, erased)));
+    assert!(sim.holds(AWAY, project, Hash::of_bytes(b"harmless")));
+    assert_eq!(count(&sim, RareEvent::CopiedState), 0);
+}
+
 /// Runs the cluster while every range reaches [`AWAY`] without its content.
 fn strip_ranges(sim: &mut Sim, time: Duration) {
     let caught = Rc::new(RefCell::new(Vec::new()));

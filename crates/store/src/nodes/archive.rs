@@ -245,7 +245,9 @@ impl Archive {
     /// Whether a start has found all that these [lengths](Self::lengths) cover.
     pub fn has_all(&self, lengths: &BTreeMap<u32, u64>) -> bool {
         let is_read = self.partly_read.lock().is_empty();
-        let is_there = |(number, length): (&u32, &u64)| self.path(*number).metadata().is_ok_and(|it| it.len() >= *length);
+        let is_there = |(number, length): (&u32, &u64)| {
+            self.path(*number).metadata().is_ok_and(|it| it.len() >= *length)
+        };
         is_read && lengths.iter().all(is_there)
     }
 
