@@ -30,3 +30,14 @@ Any reader may drop a damaged chunk, and not all of them tell the chunks part. S
 
 It is the old pass, which also collects. Its place is stored with the mark. A resumed pass cannot sweep, since its Bloom filter was in memory, so a new one follows it.
 It rests for an hour, and another for every 4 million versions, which keeps an idle ring's passes to about a tenth of the time. A ring of a few thousand versions is audited within seconds of each start, as before.
+
+## Measured
+
+`lab/size.sh`, as for [the replay](replaying-from-disk.md#measured), on a busy machine and one run each. The lab writes a built state's first mark.
+
+| row | before | after |
+|---|---|---|
+| healthy after a kill, in a ring of four | 80.6 s, with 500,000 files | 1.9 s, with 5 million |
+| a drain of 500,000 files, in a ring of seven | 288.5 s, or 9.7 times its copy | 36.4 s, or 1.09 times |
+
+**A wrong guess** was that the walk at a start checked only content. It also showed that the map was whole: see [CU1](bugs/CU1.md).

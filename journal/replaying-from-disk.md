@@ -26,6 +26,38 @@ So the log marks such a block as partial.
 
 **A wrong guess** in the first tests: 40 s away from an idle ring is not far behind, since 64 blocks are always in memory.
 
+## Measured
+
+`lab/size.sh`, with a ring of seven, development builds, and eight cores of a busy machine, whose load average was 120 to 240. Each figure is one run. The ring carried about 1,000 saves a second at most there, so the target's 5,000 were not tried. Nor were its 5 million files, for want of disk.
+
+| row | files | saves a second | before | after |
+|---|---|---|---|---|
+| votes after 60 s away | 1 million | 900 to 1,000 | not within 120 s | 24.7 s and 25.4 s |
+| votes after an empty disk | 500,000 | 850 | 113 s | 75 s, with one copy |
+| the same | 1 million | 100 | 114 s | 120 s, with one copy |
+| the same | 1 million | 680 | not run | one copy of 188 s, and no vote within the limit of 200 s |
+
+**What stands in the way.** The replay made about 4,000 updates a second. Its blocks are small, so they run on the loop, which worked for 2.8 s of 9 and otherwise waited for a core or a prefetch. That is roughly 80 µs an update, or 12,000 a second on an idle machine, by arithmetic.
+A minute at 5,000 a second would then take 43 s, with little to spare.
+
+A copy of a million files had its map after 15 s, and its content after 112. No thread of the copier was busy for a quarter of that time. Each source reads a refill's chunks 64 at a time, one after another, and a small chunk is a random read.
+
+## Lost servers in a recovery
+
+`recover` asks each server that is named as lost once with full patience. One that is silent is still sent every fence, but gets 200 ms to answer. With three paused servers the command took 84 s, where it had not ended in 110. With three killed ones it took 67 s, which includes rule F9's minute.
+
+We could not reproduce the 115 s that 600 versions without bytes once cost a copy. In the simulator, with two dead members of four, a pass over 10,000 such versions took 7 s. Passing over a source that had been mute for 10 s gained nothing, and was dropped.
+The wait is 2 s for each dead source in each of two rounds, and thousands of chunks share it. So it should grow with the dead servers, and not with the versions.
+
+## Next steps
+
+1. Run the rows `away` and `wipe` at full size on an idle machine.
+2. Replay a whole range as one job with `Rules::replay_all`, which hashes once. `hold` needs each block's state, so a range would have to become final as one.
+3. Let a source have several reads under way for a refill of small chunks (`chunks/src/supply.rs`).
+4. A member forgets that a replay left content out once it has checkpointed and restarted. It could then take a new key before its check, though it would not count.
+5. Keep fewer final blocks in memory, since the disk has them. They may take 192 MiB of a server's 1 GiB.
+6. Replay or copy by which is quicker. A member that is 50 minutes behind a busy ring of few files now replays.
+
 ## The simulator
 
 By default its members keep blocks only until the next checkpoint, so that the older scenarios still make the copies that they were written for. Three storms in seven keep the hour.

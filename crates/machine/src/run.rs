@@ -30,7 +30,8 @@ impl Save<'_> {
     /// Whether its version has been erased by this later state, of a ring with this range. Another version may have the same content.
     pub fn is_erased_in(&self, later: &State, range: &KeyRange) -> bool {
         let Outcome::Saved(number) = self.outcome else { return false };
-        range.contains(self.key) && later.is_erased(self.key, *number) == Ok(true)
+        // A staged change has no number yet.
+        number.0 > 0 && range.contains(self.key) && later.is_erased(self.key, *number) == Ok(true)
     }
 }
 
