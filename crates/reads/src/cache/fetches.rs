@@ -11,6 +11,8 @@ use crate::ctx::Ctx;
 
 /// How long the parent may take beyond its round trip. It may have to ask its own parent, or a disk that seeks.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
+/// A reader does better elsewhere than to wait this long for another secondary.
+const NEIGHBOUR_PATIENCE: Duration = Duration::from_millis(80);
 const STREAM_PATIENCE: Duration = Duration::from_secs(10);
 
 /// `E` says what each request is for.
@@ -46,7 +48,9 @@ impl<E> Fetches<E> {
         wanted: Wanted,
         errand: E,
     ) {
+        let is_for_a_reader = !matches!(wanted, Wanted::Nodes(_));
         let patience = match purpose {
+            Purpose::Read if is_for_a_reader && !ctx.topology.is_primary(source) => NEIGHBOUR_PATIENCE,
             Purpose::Read => READ_PATIENCE,
             Purpose::Stream => STREAM_PATIENCE,
         };

@@ -29,7 +29,7 @@ const MOST_FETCHES: usize = 1024;
 const MOST_ROUNDS: usize = 32;
 
 /// How long, beyond the round trip, the first reads of a ring wait for the parent's newest header, and how many may.
-const WAKING: Duration = Duration::from_millis(100);
+const WAKING: Duration = Duration::from_millis(40);
 const MOST_WAKERS: usize = 1024;
 
 /// What a fetch is for.

@@ -52,7 +52,7 @@ fn a_secondary_that_was_never_asked_answers_its_first_read_with_one_fetch() {
     let spare = world.ranked(HOME)[11];
     let began = world.now().instant;
     assert_eq!(world.cat(spare, "file 7"), b"7");
-    assert!(world.now().instant.since(began) < ms(50));
+    assert!(world.now().instant.since(began) < ms(40));
     world.run_busy(ms(3000));
     assert_eq!((fetches(&world, spare), blocks_pushed_to(&world, spare)), (1, 0));
     assert!(world.disks[&spare].map(RING).len() < 12);
