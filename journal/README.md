@@ -68,6 +68,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Closing saves](closing-saves.md): why Python no longer guesses whether a program has failed
 - [A listing answers lookups](a-listing-answers-lookups.md): only at the floor, and why two reading jobs stay slower than plain S3
 - [The trees of secondaries](the-trees-of-secondaries.md): who follows whom
+- [A secondary is a cache](a-secondary-is-a-cache.md): partial maps, and why one secondary at each site still replays
 - [Pushing or pulling content](pushing-or-pulling-content.md): we built both
 - [Fresh reads without proofs](fresh-reads-without-proofs.md): what a member attests
 - [When a client stops waiting](when-a-client-stops-waiting.md), and [reading past bad caches](reading-past-bad-caches.md)
@@ -166,6 +167,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Salvaging a folder](salvaging-a-folder.md): reading a backup that no server can start on
 - [Versions without bytes](versions-without-bytes.md): what a listed version proves after a recovery
 - [A feed without a log](a-feed-without-a-log.md): following changes by the map's serial numbers, and two holes that a model found
+- [Holding a watcher's read](holding-a-watchers-read.md): one shared round every two seconds
 - [Mending the measure](mending-the-measure.md): stamps for the delay line, the load's threads, and a save's stages
 - [A review of epochs](review-of-epochs.md): the wait of rule R2, wrong ages, and why rule F2 can stay deleted
 - [A review of uploads](review-of-uploads.md): pushes, errands, and the tests that changed with them

@@ -31,7 +31,7 @@ const GATHERED_UPDATES: usize = 80;
 const WAITING_BYTES: usize = 8 << 20;
 const LEAST_WAITING_BYTES: usize = 256 << 10;
 
-/// A replay that has waited for nodes for this long, and for as many round trips as a cold map may take, is given up.
+/// A replay is given up once it is this far behind for want of nodes, and as many round trips as a cold map may take.
 const LACKING: Duration = Duration::from_secs(1);
 /// The same while no reader waits.
 const LACKING_UNREAD: Duration = Duration::from_secs(10);
@@ -263,10 +263,15 @@ impl Mirror {
         let pushes = &mut following.pushes;
         (pushes.bytes, pushes.prefetched) = (pushes.bytes + held_bytes(&push), pushes.prefetched + 1);
         (pushes.gathering, pushes.is_delayed, pushes.has_lacked) = (None, was_delayed, true);
+        let stamp = |push: &Push| push.tip.certificate.header.time;
+        let backlog =
+            pushes.waiting.back().map(|(_, last)| stamp(last).since(stamp(&push))).unwrap_or_default();
         pushes.waiting.push_front((from, push));
         let since = *pushes.lacks_since.get_or_insert(ctx.now.instant);
         let patience = if following.parent.wish().pace == Pace::Slow { LACKING_UNREAD } else { LACKING };
-        if lacking.is_empty() || ctx.passed(since + patience + LACKING_ROUNDS * ctx.topology.round_trip(from))
+        if lacking.is_empty()
+            || backlog.max(ctx.now.instant.since(since))
+                >= patience + LACKING_ROUNDS * ctx.topology.round_trip(from)
         {
             self.give_up_replay(ctx);
         } else {
