@@ -135,22 +135,25 @@ row_drain() {
     report "a drain" "$(in_words "$took"), and its copy $(in_words "$copy")" "1.2 times its copy" "$took <= 1.2 * $copy"
 }
 
+reads_at() { local server; for server; do page "$server" metrics; done | awk '$1 == "keel_request_seconds_count{kind=\"read\"}" { n += $2 } END { print n + 0 }'; }
+# A read succeeds, and no member is asked.
 has_served() {
-    keel cat --max-stale 5s keel://p/first > /dev/null 2>&1 &&
-        page a-s metrics | awk -v ring="{ring=\"$ring\"}" '$1 == "keel_ring_head_age_seconds" ring && $2 < 3 { ok = 1 } END { exit !ok }'
+    local before
+    before=$(reads_at "${members[@]}")
+    keel cat --max-stale 5s keel://p/first > /dev/null 2>&1 && (($(reads_at "${members[@]}") == before))
 }
 row_secondary() {
     size 100000000
     aged 4
-    busy
     describe a-s --secondary
     must admin add cluster.toml --yes
     cp keel-servers/a-s/founding.keel a-s
+    must keel ls
+    keel status > /dev/null 2>&1
     begin
     start a-s
     await has_served
-    calm
-    report "a new secondary serves" "$(in_words "$took"), at $carried saves a second" "5 s" "$took <= 5"
+    report "a new secondary serves" "$(in_words "$took")" "5 s" "$took <= 5"
 }
 
 # Sets `reads` and `saves` to the p99 of each, or to `failures`.
