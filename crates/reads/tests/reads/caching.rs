@@ -238,24 +238,27 @@ fn a_right_that_ends_under_skipped_blocks_ends_at_the_cache() {
 fn a_replay_that_falls_ever_further_behind_is_given_up() {
     let mut world = with_files_and(1);
     let server = world.ranked(HOME)[0];
-    world.meddler = Box::new(|_, _, message| match between_mirrors(message) {
-        Some(ToMirror::Fetched { purpose: Purpose::Stream, .. }) => None,
-        Some(ToMirror::Fetched { nodes, .. }) if nodes.iter().all(|node| node[0] == 0) => {
-            nodes.truncate(1);
-            Some(ms(300))
-        }
-        _ => Some(ms(0)),
-    });
+    hold_back_fills(&mut world);
     world.wipe(server);
     world.run(ms(300));
     world.heat(&[server]);
-    for nth in 0..100 {
+    world.save("file 100", b"new");
+    world.run_busy(ms(2000));
+    world.meddler = Box::new(|_, _, message| match between_mirrors(message) {
+        Some(ToMirror::Fetched { purpose: Purpose::Stream, .. }) => None,
+        Some(ToMirror::Fetched { nodes, .. }) => {
+            nodes.truncate(1);
+            Some(ms(200))
+        }
+        _ => Some(ms(0)),
+    });
+    for nth in 1..100 {
         world.save(&format!("file {}", 100 + nth * 9), b"new");
         world.run(ms(50));
+        let tag = world.reading("").tag;
+        world.ask(server, ToReads::GetStatus(tag));
+        let Reply::Holdings(holdings) = world.reply(tag) else { panic!() };
+        let (_, stamp) = holdings.rings.iter().find(|held| held.ring == RING).unwrap().served.unwrap();
+        assert!(world.now().time.since(stamp) < ms(2000));
     }
-    let tag = world.reading("").tag;
-    world.ask(server, ToReads::GetStatus(tag));
-    let Reply::Holdings(holdings) = world.reply(tag) else { panic!() };
-    let (_, stamp) = holdings.rings.iter().find(|held| held.ring == RING).unwrap().served.unwrap();
-    assert!(world.now().time.since(stamp) < ms(2000));
 }
