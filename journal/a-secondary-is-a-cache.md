@@ -58,6 +58,7 @@ On a busy machine, a new secondary of a forged ring with 4 million files answere
 - **A cold replay gave up every two seconds.** It fetched one level for each round trip, and each skip left it with no upper nodes again. A parent now adds the recently changed branches below the root. Skips fell from 61 to 1, also because an unread keeper waits longer.
 - **Sending every read away from home to the member** took the secondaries out of most tests, and is of no use for a quiet ring. The client now judges by the headers' counts of updates.
 - **A spare behind two slow followers held its reads,** where it used to decline them: a p99 of 343 ms, against a bar of 200. It now waits 80 ms for a neighbour.
+- **A fill trusted a stored state that had never been filled** ([SE1](bugs/SE1.md)).
 - **Two slow paces in a row doubled the lag,** and followers left honest parents.
 - **A state whose terms cannot be read passes for a fork,** so a keeper fetches those before it skips.
 

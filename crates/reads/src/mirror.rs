@@ -90,6 +90,8 @@ pub struct Mirror {
     is_cache: bool,
     is_keeper: bool,
     kept: Kept,
+    /// Whether a fill has ended since the start. Until then, a state from the disk or from a split may lack any node.
+    has_filled: bool,
     /// The parent that we have asked for its newest header, with the epochs that lead to it.
     asked_for_tip: Option<ServerId>,
     /// The child rings from before this epoch have already been reported to the [`ReadServer`](crate::ReadServer).
@@ -141,6 +143,7 @@ impl Mirror {
             is_cache: false,
             is_keeper: false,
             kept: if recovered.is_some_and(has_root) { Kept::Newest } else { Kept::Nothing },
+            has_filled: false,
             asked_for_tip: None,
             child_rings_told: Epoch(0),
             child_snapshots: Vec::new(),

@@ -274,7 +274,7 @@ impl Mirror {
                 following.fill = None;
             } else if following.fill.is_none() {
                 let base = if let Kept::Earlier(kept) = &self.kept { Some(&kept.snapshot) } else { None };
-                following.fill = Some(Fill::new(ctx, base));
+                following.fill = Some(Fill::new(ctx, base.filter(|_| self.has_filled)));
             }
             following.fill.iter_mut().for_each(|fill| fill.poll(ctx, &chain.snapshot));
         }
@@ -358,6 +358,7 @@ impl Mirror {
                 self.fetches.send(ctx, parent, Purpose::Stream, root, wanted, Errand::Fill(number));
             }
             Ok(None) if is_done => {
+                self.has_filled = true;
                 if !matches!(std::mem::replace(&mut self.kept, Kept::Newest), Kept::Newest) {
                     following.checkpoint_at = ctx.now.instant;
                 }
