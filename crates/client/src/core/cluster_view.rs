@@ -282,9 +282,19 @@ impl ClusterView {
         let is_in_use = self.knows(ring) && self.rings[&ring].turns.is_used_for(word.project);
         if is_in_use && (self.committee(ring).member(word.member).is_ok() || word.weight_per_s == 0) {
             let faults = self.committee(ring).faults();
-            let chance = f64::from(self.draw().0[0]) / 256.0;
+            let chance = self.chance();
             self.ring(ring).turns.hear(now, word, faults, chance);
         }
+    }
+
+    /// A random part of 1.
+    fn chance(&mut self) -> f64 {
+        f64::from(self.draw().0[0]) / 256.0
+    }
+
+    /// The same, if any member has named a rate in this ring. Otherwise it would not be used, and is not worth a hash.
+    pub(crate) fn chance_if_limited(&mut self, ring: RingId) -> f64 {
+        if self.rings[&ring].turns.has_words() { self.chance() } else { 0.0 }
     }
 
     /// A server lifts a rate only on the connection on which it named it.

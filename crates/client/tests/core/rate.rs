@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use keel_client::core::Operation;
+use keel_client::core::{Operation, Session};
 use keel_client::{Error, SignedUpdate};
 use keel_proof::ServerId;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
-use crate::ring::{HOME, Ring, owner, save_op};
+use crate::ring::{HOME, Ring, owner, save_op, secret};
 use crate::stage::{PATIENCE, Stage};
 use crate::updates::{LEADER, MEMBERS, answer, order, witnessed};
 
@@ -69,7 +69,9 @@ impl Stage {
     fn limited(is_gateway: bool, members: &[u32], weight_per_s: u32) -> (Ring, Self) {
         let (ring, mut stage) = staged(is_gateway);
         stage.save(&ring);
+        stage.name(&ring, members, u32::MAX);
         stage.core.cancel(stage.tag);
+        stage.pass_time(SECOND / 100);
         stage.name(&ring, members, weight_per_s);
         stage.sent();
         (ring, stage)
@@ -127,6 +129,27 @@ fn a_rate_ends_when_it_is_lifted_when_its_connection_ends_or_when_it_is_not_repe
         end(&ring, &mut stage);
         assert_eq!(stage.sends_in(SECOND / 10), 19);
     }
+}
+
+#[test]
+fn what_has_waited_for_a_rate_is_not_sent_all_at_once_when_that_ends() {
+    let (ring, mut stage) = Stage::limited(false, &[0, 10], CRAWL);
+    (0..100).for_each(|_| _ = stage.save_another(&ring));
+    assert_eq!(stage.sends_in(SECOND), 1);
+    stage.name(&ring, &[0, 10], 0);
+    let rounds = [(); 4].map(|()| stage.sends_in(SECOND / 100));
+    assert!(rounds[0] == 1 && rounds.is_sorted() && (4..20).contains(&rounds[3]), "{rounds:?}");
+}
+
+#[test]
+fn lines_that_are_new_to_a_rate_do_not_all_send_at_once() {
+    let (ring, mut stage) = Stage::limited(false, &[0, 10], CRAWL);
+    for nth in 0..100 {
+        let user = secret("user", nth);
+        stage.session = Session::new(user, ring.directory.cluster, &secret("link", 0).public());
+        stage.save_another(&ring);
+    }
+    assert!((1..30).contains(&stage.sends_in(SECOND)));
 }
 
 #[test]

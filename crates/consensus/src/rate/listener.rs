@@ -126,13 +126,14 @@ impl Listener {
         self.offended.is_some()
     }
 
-    /// The word to push to the client, if the last one is far off. A push costs a good part of what an update does, so there is
+    /// The word to push to the client, if the last one is far off or about to lapse. A push costs a good part of what an update does, so there is
     /// at most one for each update that the rate allows.
     pub fn push(&mut self, now: Instant) -> Option<u32> {
         let is_spaced = self.rate.zip(self.told).is_none_or(|(rate, told)| {
             now.since(self.told_at).as_secs_f64() * rate.max(told) >= ENTRY_WEIGHT as f64
         });
-        if is_spaced && self.differs_by(WORTH_A_PUSH) { Some(self.tell(now)) } else { None }
+        let is_old = self.rate.is_some() && now.since(self.told_at) >= LASTING * 5;
+        if is_old || is_spaced && self.differs_by(WORTH_A_PUSH) { Some(self.tell(now)) } else { None }
     }
 
     /// The word to give in reply to an update. A client forgets a word that is not repeated.

@@ -55,10 +55,13 @@ struct Line {
     open_weight: usize,
     /// By how much weight it was ahead of the rate, and when.
     ahead: (f64, Instant),
+    /// If a rate has left updates waiting: the weight that may be open once it is gone. That grows with each that ends. If a
+    /// crowd sent all that it has gathered, the overload would begin again.
+    window: Option<usize>,
     due: Option<(Instant, u64)>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Words {
     /// Each member's rate, and until when it counts.
     said: BTreeMap<ServerId, (u32, Instant)>,
@@ -81,15 +84,33 @@ pub(crate) struct Word {
 }
 
 impl Turns {
-    /// Puts an update in line. `bytes` is the size of its content.
-    pub fn join(&mut self, now: Instant, sender: Sender, tag: Tag, weight: usize, bytes: usize) {
-        self.used.insert(sender.0);
+    /// Puts an update in line. `bytes` is the size of its content, and `chance` is a random part of 1.
+    pub fn join(&mut self, now: Instant, sender: Sender, tag: Tag, weight: usize, bytes: usize, chance: f64) {
+        if self.used.insert(sender.0) {
+            self.borrow_words(now, sender.0);
+        }
         self.updates.insert(tag, Place { sender, weight, bytes, is_open: false });
-        let line = self.lines.entry(sender).or_default();
+        // Thousands of lines may be new to a rate. If each sent its first update at once, that would be seconds of work.
+        let ahead = self.limit(now, sender.0).map(|limit| (chance * ENTRY_WEIGHT as f64, limit.since));
+        let line = self
+            .lines
+            .entry(sender)
+            .or_insert_with(|| Line { ahead: ahead.unwrap_or_default(), ..Line::default() });
         line.waiting.push_back(tag);
         line.waiting_weight += weight;
         if line.due.is_none() {
             self.look_at(sender, now);
+        }
+    }
+
+    /// Members name a rate only for the projects that we have saved to. Until they do, a new one has the highest of those.
+    fn borrow_words(&mut self, now: Instant, project: ProjectId) {
+        let limits = self
+            .words
+            .keys()
+            .filter_map(|other| Some((self.limit(now, *other)?.weight_per_s as u32, *other)));
+        if let Some((_, other)) = limits.max() {
+            self.words.insert(project, self.words[&other].clone());
         }
     }
 
@@ -101,6 +122,11 @@ impl Turns {
             let line = self.lines.get_mut(&sender).expect("only a line is due");
             line.due = None;
             let turn = limit.map_or(now, |limit| line.turn(now, limit, self.network));
+            if limit.is_some() {
+                line.window = Some(line.open_weight.max(1));
+            } else if line.window.is_some_and(|window| line.open_weight >= window) {
+                continue;
+            }
             if turn > now {
                 self.look_at(sender, turn);
                 continue;
@@ -131,6 +157,7 @@ impl Turns {
         let line = self.lines.get_mut(&sender).expect("an update has a line");
         if is_open {
             line.open_weight -= weight;
+            line.window = line.window.map(|window| window + weight);
             self.open -= 1;
             self.open_bytes -= bytes;
         } else {
@@ -139,7 +166,7 @@ impl Turns {
         if line.open_weight + line.waiting_weight == 0 && !self.words.contains_key(&sender.0) {
             line.due.inspect(|due| _ = self.due.remove(&(*due, sender)));
             self.lines.remove(&sender);
-        } else if is_open && self.words.contains_key(&sender.0) {
+        } else if is_open && line.window.is_some() {
             self.look_at(sender, Instant::default());
         }
     }
@@ -151,6 +178,7 @@ impl Turns {
             self.due.remove(&(due, sender));
         }
         if line.waiting_weight == 0 {
+            line.window = None;
             return line.waiting.clear();
         }
         self.looks += 1;
@@ -192,8 +220,12 @@ impl Turns {
         self.used.contains(&project)
     }
 
+    pub fn has_words(&self) -> bool {
+        !self.words.is_empty()
+    }
+
     pub fn has_lines(&self) -> bool {
-        !self.due.is_empty()
+        self.updates.len() > self.open
     }
 
     /// The projects of which this member has named a rate.

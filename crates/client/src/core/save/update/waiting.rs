@@ -18,6 +18,7 @@ impl Update {
         if std::mem::replace(&mut self.standing, Standing::InLine) == Standing::New {
             let request = self.signed_update.request();
             let bytes = request.inline_content().map_or(0, |content| content.size as usize);
+            let chance = ctx.cluster_view.chance_if_limited(self.ring);
             let turns = &mut ctx.cluster_view.ring(self.ring).turns;
             turns.join(
                 now,
@@ -25,6 +26,7 @@ impl Update {
                 ctx.tag,
                 self.signed_update.weight(),
                 bytes,
+                chance,
             );
             ctx.cluster_view.with_lines.insert(self.ring);
         }
