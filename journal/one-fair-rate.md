@@ -56,3 +56,57 @@ What went wrong on the way:
 
 A client introduced its user to each server and ring after 2, 4, 8 s and so on, so a user who saved seldom sent one for each save. Now an answer that shows a right ends that, until the connection ends.
 In the trial above, 400 clients sent 0 to 1 reads a second for 850 saves. An operation that is 2 s late for no known reason starts them again, since a shared connection's known users may all have been revoked.
+
+## Real processes
+
+`lab/stress/stress.py overload`, 141249c0 against 5cf2256a, in the development profile on an idle machine of 32 cores, with four rows side by side. **Each figure is one run of one seed.**
+"Carried" is the old build's ramp: 2,114 a second through gateways, 1,394 for the crowd, and 1,281 behind narrow links. An *impatient* crowd gives up as a gateway does.
+
+| row | within 2 s, % (90) | p99 wait, s (2) | p99 to a failure, s (2) | failed as unknown | normal after, s (3) | leaders replaced |
+|---|---|---|---|---|---|---|
+| gateways, 2× | 93 → 101 | 5.8 → 3.7 | 1.9 → 1.0 | 1,077 → 0 | 2 → 3 | 0 → 0 |
+| gateways, 4× | 64 → 84 | 21 → 4.6 | 1.9 → 1.0 | 891 → 0 | 3 → 3 | 0 → 0 |
+| gateways, 10× | 40 → 59 | 28 → 8.5 | 27 → 1.0 | 302 → 0 | 10 → 7 | 0 → 0 |
+| impatient crowd, 2× | 10 → 101 | 29 → 3.4 | 30 → 1.0 | 575 → 0 | over 15 → 3 | 0 → 0 |
+| impatient crowd, 4× | 0 → 80 | 30 → 5.4 | 30 → 1.0 | 7,798 → 0 | over 15 → 2 | 0 → 0 |
+| impatient crowd, 10× | 0 → 16 | 30 → 15 | 30 → 1.0 | 72,086 → 0 | over 15 → 10 | 0 → 0 |
+| crowd that waits, 4× | 0 → 17 | 46 → 57 | 36 → 60 | 2,482 → **24,071** | over 15, both | 0 → 0 |
+| narrow links, 4× | 5 → 95 | 25 → 4.7 | 1.9 → 1.0 | 57 → 0 | over 15 → 2 | 7 → 3 |
+| hot project, 4× | 56 → 74 | 24 → 3.7 | 1.9 → 1.0 | 122 → 0 | 6 → 1 | 0 → 0 |
+| two users, 4× | 87 → 105 | 12 → 1.5 | 1.9 → 1.0 | 1,254 → 0 | 0 → 0 | 0 → 0 |
+
+Beside the hot project, its ring's other users failed 811 saves in 1,000, and now 1. Beside two heavy users it was 44, and is 0. In the hot project's row both builds answered only 80% of "carried" at all.
+
+**Floods got no better, and may be worse.** The others' p99 excess was 459 and 358 ms beside small saves and labels, and is 539 and 533. The target is 150. That was not traced.
+The flood lasts 15 s, and a connection is blamed only after 1.5 s, its stamps' lateness, and 2,048 refusals. Until then every save of hers costs a signature check, which credit spared.
+
+### Why the first second was worse than in the simulator
+
+A trace showed a rate 110 ms after the surge, so detection was not the cause. In the lab each user saves to about ten projects, where the simulator's had one. Three things let saves past the rate:
+
+- A line with no debt sent at once, and there were 4,000 lines for gateways and 20,000 for the crowd. A new line now begins at a random part of one save.
+- A project that was new to a client had no word. It now borrows the highest of the ring's others.
+- When a rate was lifted, or lapsed because the client had no turn for 10 s, all that had waited went at once. That is the likely cause of the waiting crowd's unknown outcomes. It now leaves by a window that doubles, and words are repeated unasked.
+
+### A crowd that waits cannot meet the targets
+
+Four times the load for 20 s leaves 60 s of work, and a request lives for 60 s. A client that keeps every save must so answer late, fail late, or both. Serving the newest first would
+meet the 2 s for those that are answered, but would starve the first files of a copy. So such a crowd can only be promised the ring's full rate, and failures that say "not saved".
+
+## Next steps
+
+1. Three seeds of every row on an idle machine, with the three changes above.
+2. A floor of a twentieth, a target of 96 ms and a slower rise of the allowed time together took gateways at 10× from 88 to 104%, and from 7.7 to 5.0 s, in one pair of runs on a busy machine. Try each alone.
+3. Floods: trace whether the flooder is ever blamed. Refuse a hoarder before her signature is checked. Remember an offender by her key, without letting her get a shared gateway blamed.
+4. On narrow links leaders are still replaced (JA11). Under a rate, witnesses forward about half of the saves with their content, which they could hold for the target longer.
+5. A hot project's first second stands in the gateway's one connection, in front of its other users' saves. A gateway needs a smaller first window for each project.
+6. A copy keeps 64 files or more in flight, so under about one save a second some expire as "not saved". It should wait before it signs them.
+7. A device's key counts as a user of its own, within its sponsor's share. A lying leader can replay a user's requests on many connections, and so divide her rate at the members that it reaches first.
+8. Reads and uploads have no rate. Of the other known issues of this cause, none was changed:
+
+| ids | why the rate does not reach it |
+|---|---|
+| G5b, K29's reads and uploads | Pulls, prefetches and relays know no account. Each needs a fair queue. |
+| K45 | It is one slow server, and no overload. A transfer must try a second source. |
+| K70, K76 | The wait is a start and a change of view on starved processors. K70's test still fails. |
+| K73, K42, K39, KH20d | They are memory, handshakes, a stolen ring and an owner's many keys. No save queues in any of them. |

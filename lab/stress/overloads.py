@@ -14,13 +14,20 @@ CARRIED: dict[tuple[int, int], int] = {}
 
 
 def small_cluster(
-    trial: Trial, seconds: int, streams: list[str], users: int, link: int, is_cold: bool = False, part: str = ""
+    trial: Trial,
+    seconds: int,
+    streams: list[str],
+    users: int,
+    link: int,
+    is_cold: bool = False,
+    part: str = "",
+    settings: str = "",
 ) -> Run:
     """Four sites, f = 1. The primaries share one core, unless their links are to be the limit."""
     cores = sorted(os.sched_getaffinity(0))
     held = cores[: 3 if link else 1]
     text = f"duration_s = {seconds}\nusers = {users or 400}\nprojects = 40\nfiles = 2000\nfaults_tolerated = 1\n"
-    text += f"[cluster]\nsecondaries_per_site = 1\n[preload]\n{TINY}\n"
+    text += f"{settings}[cluster]\nsecondaries_per_site = 1\n[preload]\n{TINY}\n"
     text += f"[network]\nprimary_mbit_s = {link}\n" if link else ""
     text += "".join(f'[[traffic]]\nop = "save"\nat_home = 0.8\n{TINY}\n{it}\n' for it in streams)
     if users and not is_cold:
@@ -61,11 +68,13 @@ def is_calm(run: Run, at: int, usual: float) -> bool:
     return quantile(waits, 0.9) < 2 * usual + 250 and quantile(waits, 0.99) < math.inf
 
 
-def overload(trial: Trial, times: int, users: int = 0, link: int = 0, hot: str = "", is_cold: bool = False) -> None:
+def overload(
+    trial: Trial, times: int, users: int = 0, link: int = 0, hot: str = "", is_cold: bool = False, settings: str = ""
+) -> None:
     """Half of what is carried, then the multiple for 20 s, then half again. All the excess hits a `hot` project."""
     base = carried(trial, users, link)
     more = f"per_s = {int(base * (times - 0.5))}\nfrom_s = {ONSET}\nuntil_s = {PEAK_ENDS}\n{hot}"
-    run = small_cluster(trial, LAST, [f"per_s = {base // 2}", more], users, link, is_cold)
+    run = small_cluster(trial, LAST, [f"per_s = {base // 2}", more], users, link, is_cold, settings=settings)
     peak = between(run.saves, ONSET, PEAK_ENDS)
     failed = [it for it in peak if not it["ok"]]
     usual = quantile(run.needless(between(run.saves, 0, ONSET - 1)), 0.5)
@@ -100,6 +109,10 @@ def flood(trial: Trial, kind: str) -> None:
 OVERLOAD: Rows = {
     **{f"gateways-{n}": partial(overload, times=n) for n in (2, 4, 10)},
     **{f"crowd-{n}": partial(overload, times=n, users=2000) for n in (2, 4, 10)},
+    **{
+        f"impatient-crowd-{n}": partial(overload, times=n, users=2000, settings="users_give_up = true\n")
+        for n in (2, 4, 10)
+    },
     "cold-crowd-4": partial(overload, times=4, users=2000, is_cold=True),
     "hot-project": partial(overload, times=4, hot='project_at = "hamburg"'),
     "one-user": partial(overload, times=4, hot='project_at = "hamburg"\nusers = 2'),
