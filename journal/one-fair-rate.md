@@ -88,6 +88,13 @@ A trace showed a rate 110 ms after the surge, so detection was not the cause. In
 - A project that was new to a client had no word. It now borrows the highest of the ring's others.
 - When a rate was lifted, or lapsed because the client had no turn for 10 s, all that had waited went at once. That is the likely cause of the waiting crowd's unknown outcomes. It now leaves by a window that doubles, and words are repeated unasked.
 
+**The gain of those three changes is not shown.** Each has only reasoning behind it, and two have a test of the client. Their only real runs were on a machine with a load average of 150, where the load itself ran up to 1.5 s late.
+There gateways at 10× got 31% within 2 s, against 88% before them in a calmer minute. Nearly half of a crowd's saves failed even before the overload, with these changes or without. The old build's ramp could not be run there either. That was not traced.
+
+On that machine we also ran f = 2 once, with eight primaries on two cores, gateways at four times 1,500, and a leader killed 10 s in. It answered 82% of that figure, which was set by hand, and 56% within 2 s.
+Every failure was "not saved", 99% of them within 1 s, and every promise was kept. Three leaders were replaced, counting the killed one's rings. It took 12 s to be normal again, and hundreds of saves a second still failed at half the load.
+That last fault matters most: while noise keeps saves late, the rate stays near what is certified, and nothing shows that the ring could do more.
+
 ### A crowd that waits cannot meet the targets
 
 Four times the load for 20 s leaves 60 s of work, and a request lives for 60 s. A client that keeps every save must so answer late, fail late, or both. Serving the newest first would
