@@ -100,6 +100,10 @@ That last fault matters most: while noise keeps saves late, the rate stays near 
 Four times the load for 20 s leaves 60 s of work, and a request lives for 60 s. A client that keeps every save must so answer late, fail late, or both. Serving the newest first would
 meet the 2 s for those that are answered, but would starve the first files of a copy. So such a crowd can only be promised the ring's full rate, and failures that say "not saved".
 
+## Its size
+
+It is not smaller than what it replaced. Named durations went from 490 to 495, and shipped lines rose by 333. Credit had one named duration, and hid its other timers as multiples of that. The rate has such multiples too.
+
 ## Next steps
 
 1. Three seeds of every row on an idle machine, with the three changes above.
