@@ -22,4 +22,4 @@ On every member, a small chunk that is collected stays in its pack until that is
 
 ## Tests
 
-`a_replay_brings_no_erased_bytes_though_the_peers_have_yet_to_collect_them` in the simulator.
+`a_replay_brings_no_erased_bytes_though_the_peers_have_yet_to_collect_them` in the simulator. `a_member_that_returns_just_after_an_erasure_is_sent_no_erased_bytes` is expected to fail. The other cases that are left have no test.

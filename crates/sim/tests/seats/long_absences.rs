@@ -141,6 +141,17 @@ fn a_replay_goes_on_past_content_that_has_expired_and_so_does_a_restart() {
 
 #[test]
 fn a_replay_brings_no_erased_bytes_though_the_peers_have_yet_to_collect_them() {
+    returns_after_an_erasure(secs(80));
+}
+
+// Known issue CU2: a block of the last 30 s goes whole.
+#[test]
+#[should_panic(expected = "was sent the erased bytes")]
+fn a_member_that_returns_just_after_an_erasure_is_sent_no_erased_bytes() {
+    returns_after_an_erasure(secs(5));
+}
+
+fn returns_after_an_erasure(delay: Duration) {
     let mut shape = Shape { blocks_kept_for: secs(3600), secondaries: Vec::new(), ..Shape::tolerating(1) };
     shape.periods.rest = secs(3600);
     let mut sim = Sim::new(1, shape, Detail::Faults);
@@ -157,11 +168,11 @@ fn a_replay_brings_no_erased_bytes_though_the_peers_have_yet_to_collect_them() {
     save_as(&mut sim, "secret", b"harmless");
     let erase = Ask::Administer(sim.file("secret"), Op::Erase(VersionNumber(1)));
     assert!(sim.call(0, erase).outcome().unwrap().is_applied());
-    sim.run_for(secs(80));
+    sim.run_for(delay);
     let (project, erased) = (sim.projects[0], Hash::of_bytes(b"erased"));
     assert!(sim.holds(ServerId(0), project, erased));
     sim.start(AWAY);
-    assert!(!sim.run_until(secs(20), |sim| sim.holds(AWAY, project, erased)));
+    assert!(!sim.run_until(secs(20), |sim| sim.holds(AWAY, project, erased)), "it was sent the erased bytes");
     assert!(sim.holds(AWAY, project, Hash::of_bytes(b"harmless")));
     assert_eq!(count(&sim, RareEvent::CopiedState), 0);
 }
