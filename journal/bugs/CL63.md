@@ -24,7 +24,7 @@ We had thought that a listing cannot say that a period is unknown. These were we
 ## Cost, and what is left
 
 A tool that copies every version fails on those entries. A bucket that S3 made, or whose versioning is set, follows S3's rules, by which an erased version leaves no trace: tools delete versions until none is listed.
-By Amazon's documentation, its S3 gives the same answer once a version has been deleted or has expired. Nor does a listing show wrong clocks, or the times that a recovery lost, which is [CL63a](CL63a.md).
+By Amazon's documentation, its S3 gives the same answer once a version has been deleted or has expired. Nor does a listing show wrong clocks. For the times that a recovery lost, see [CL63a](CL63a.md).
 
 ## Tests
 

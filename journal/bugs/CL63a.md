@@ -1,17 +1,21 @@
-# CL63a: `rclone --s3-version-at` gives older bytes for a time that a recovery lost
+# CL63a: `rclone --s3-version-at` gave older bytes for a time that a recovery lost
 
-**State:** open. It is what is left of [CL63](CL63.md).
+**State:** fixed. It was what was left of [CL63](CL63.md).
 
 ## Cause
 
-A listing of versions shows a gap where their numbers skip. It shows nothing of a period whose saves a recovery may have lost, so rclone takes the version before it. `keel cat --at` refuses.
+A listing of versions shows a gap where their numbers skip. It showed nothing of a period whose saves a recovery may have lost, so rclone took the version before it. `keel cat --at` refuses.
 
-## What would cure it
+## Fix
 
-Each file's listing would need an unreadable version at the start of each such period, and its own version again at the end. A file that was made and lost in that period could not be listed at all.
+A listing of Keel's history fails with 410 if one of its rings has noted such a period since the project was founded. The error names `keel s3 --at`, which knows the time, and so fails only for that period. Versions can still be read by their numbers.
 
-[A patch](CL63a.patch) does that for files that are older than the period. It was never compiled or run. It gives every such file an unreadable version for good, so a tool that copies all versions fails on each.
+The other design is [a patch](CL63a.patch), which was never compiled. It lists an unreadable version for each such period in each older file. It keeps rclone working for other times, but a file that was made and lost in the period has no name to list. So rclone would still leave that file out and succeed.
 
-## Test
+## Cost
 
-`audit/bugs/CL63a.sh` shows it.
+The failure is for good, in every project that the ring had then. A bucket that follows S3's rules of versioning is not changed, as in CL63.
+
+## Tests
+
+`s3_lists_no_history_of_a_project_whose_saves_a_recovery_may_have_lost`.

@@ -11,7 +11,7 @@ Each reader had to remember to look for a link above a missing path, and most di
 The library's `find` and its listings look, and so do the listings of S3 and of a sync, whether they have names or not. The commands exit with 2 and name the link.
 `keel ls`, `du`, `mv`, `rm` and the site look only if they find nothing, so that a file which was saved there can be seen and moved away.
 
-Only a link that is there now is seen. A listing of versions is empty behind one that has been deleted, which is part of [PU5a](PU5a.md).
+A listing of versions also looks for a link that has been deleted ([PU5a](PU5a.md)).
 
 ## Tests
 

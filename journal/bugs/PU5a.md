@@ -1,17 +1,31 @@
 # PU5a: an S3 tool's own pattern passes over a link to a folder
 
-**State:** open. It is what is left of [PU5](PU5.md).
+**State:** open for patterns, which the gateway never sees. Fixed for a link that has been deleted. It is what is left of [PU5](PU5.md).
 
-## Cause
+## A deleted link
 
-For `set/*/*.csv`, s3fs lists all of `set/` with no delimiter, and matches the names itself. A link to a folder is one name, which does not match. The gateway never sees the pattern.
-Nor does rclone tell it the time of `--s3-version-at`, so the listing is empty behind a link that has been deleted since.
+rclone does not tell the gateway the time of `--s3-version-at`, so the listing of versions was empty behind a link that had been deleted since. Such a listing now fails if any kept version of a name above its prefix is a link.
+The test is `no_history_is_listed_behind_what_was_a_link`.
+
+## A pattern is the tool's own work
+
+These are the requests of s3fs 2027.1.0, as a stub server logged them. The link is `set/b`.
+
+| call | request |
+|---|---|
+| `glob("demo/d/set/*/*.csv")` | `GET /demo?list-type=2&prefix=d/set/&delimiter=/`, and the same for each folder in the answer |
+| `glob("demo/d/set/**")`, and `find("demo/d/set")` | `GET /demo?list-type=2&prefix=d/set/&delimiter=` |
+| `aws s3 rm --recursive s3://demo/d/set/` | the same, with no `delimiter` |
+
+None has the pattern, in its query or its `x-amz` headers. Each is a plain listing, and the answer is true: `set/b` is one name.
+
+**Nor can an error reach the caller of the first.** The stub listed `set/b/` as a folder, and answered its listing with 409 and then 403. Both times `glob` returned the one other file and raised nothing, since fsspec's `walk` omits a folder whose listing raises `OSError`.
+We had thought that s3fs never lists one level at a time. It does, for a pattern with no `**`.
 
 ## What was weighed
 
-- **Failing each listing that has such a link** stops `aws s3 sync` and `rm` in any project with a Python environment.
-- **Listing the link as a folder too** helps only tools that list one level at a time, which s3fs does not.
-- **Listing the folder's files under the link's name** is the cure, but then writes and deletes must follow links too. [Following links](../following-links.md) says what goes wrong if they do not.
+- **Failing each listing that has such a link** stops `aws s3 sync` and `rm` in any project with a Python environment, and the first call would still raise nothing.
+- **Listing the folder's files under the link's name** is the only cure, but then writes and deletes must follow links too. [Following links](../following-links.md) says what goes wrong if they do not.
 
 ## Test
 

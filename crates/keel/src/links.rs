@@ -5,7 +5,7 @@
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Attributes, Error, Kind, Lister, Pick, Recency, User, WHOLE, printable};
-use keel_proof::limits::PATH_BYTES;
+use keel_proof::limits::{PAGE_ITEMS, PATH_BYTES};
 use keel_proof::state::Moment;
 use keel_proof::{Key, KeyRange, Listed, Time, Version};
 use tokio::sync::Mutex;
@@ -91,8 +91,7 @@ impl Links {
 
     /// Call it before a path is reported as missing. It fails if the path goes through a link that leads to no file.
     pub async fn require_none_above(&self, path: &str) -> Result<(), Error> {
-        let slashes = path.match_indices('/').map(|(at, _)| at).filter(|at| *at > self.top.path.len());
-        let folders = Vec::from_iter(slashes.map(|at| &path[..at]));
+        let folders = self.folders_above(path);
         for (round, some) in folders.chunks(FOLDERS_AT_ONCE).enumerate() {
             if round > 0 && !self.is_folder(folders[round * FOLDERS_AT_ONCE - 1]).await? {
                 break;
@@ -110,6 +109,37 @@ impl Links {
             return self.require_none_above(prefix).await;
         }
         Self::new(&self.user, self.top.clone(), Recency::NEVER_BACKWARD).require_none_above(prefix).await
+    }
+
+    /// Call it before a folder's history is shown. It fails if a name on the way has been a link in a version that is kept,
+    /// since what the folder held then has other names.
+    pub async fn require_never_one_above(&self, prefix: &str) -> Result<(), Error> {
+        for some in self.folders_above(prefix).chunks(FOLDERS_AT_ONCE) {
+            try_join_all(some.iter().map(|folder| self.require_never_one(folder))).await?;
+        }
+        Ok(())
+    }
+
+    async fn require_never_one(&self, path: &str) -> Result<(), Error> {
+        let key = self.key(path);
+        let mut before = None;
+        loop {
+            let versions = self.user.history(&key, before, PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value;
+            if let Some(link) = versions.iter().find(|it| it.content.is_some() && Self::is_link(path, it)) {
+                let what = format!("in version {}, so its history is not that of a folder", link.number);
+                return Err(broken(path, &what));
+            }
+            before = versions.last().map(|oldest| oldest.number).filter(|number| number.count() > 1);
+            if before.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The names on the way to a path, below the top, each without its slash.
+    fn folders_above<'p>(&self, path: &'p str) -> Vec<&'p str> {
+        let slashes = path.match_indices('/').map(|(at, _)| at).filter(|at| *at > self.top.path.len());
+        Vec::from_iter(slashes.map(|at| &path[..at]))
     }
 
     /// Call it before a link is moved or copied within its project. It may replace a file only if it leads elsewhere.

@@ -243,6 +243,23 @@ fn s3_shows_a_version_that_has_lost_its_bytes_as_unlike_any_copy() {
 }
 
 #[test]
+fn s3_lists_no_history_of_a_project_whose_saves_a_recovery_may_have_lost() {
+    let mut cluster = restored(&[], false);
+    PRIMARIES.iter().for_each(|name| cluster.start(name));
+    cluster.await_status(5, "came back with old or empty disks");
+    succeeds(&mut cluster.order(&["recover"]));
+    succeeds(&mut cluster.keel("una", &["accept-loss"]));
+    let gateway = crate::s3::Gateway::run(cluster.keel("una", &["s3", "--json", "--listen", "127.0.0.1:0"]));
+    for prefix in ["f", "never-seen"] {
+        let (status, page) = gateway.ask(&format!("GET /p?prefix={prefix}&versions="), &[], "");
+        assert!(status == 410 && page.contains("keel s3 --at"), "{page}");
+    }
+    assert_eq!(gateway.ask("GET /p/f", &[], "").1, "one");
+    succeeds(&mut cluster.keel("una", &["project", "create", "later"]));
+    assert_eq!(gateway.status("GET /later?versions=", &[], ""), 200);
+}
+
+#[test]
 fn a_gateway_that_may_be_stale_shows_lost_bytes_too_and_still_needs_no_quorum() {
     let mut cluster = recovered(restored(&["a-s"], true));
     let words = ["s3", "--json", "--listen", "127.0.0.1:0", "--max-stale", "1h"];

@@ -134,6 +134,19 @@ impl User {
         self.search_by_date(key, latest, moment, &self.timeline_at(key).await?.value).await
     }
 
+    /// Whether a recovery may have lost saves since this time, in any ring that holds paths with this prefix.
+    pub async fn has_lost_since(&self, prefix: &Key, since: Time) -> Result<bool, Error> {
+        let mut next = Some(prefix.clone());
+        while let Some(key) = next {
+            let timeline = self.timeline_at(&key).await?;
+            if timeline.has_lost_any(since, Time(u64::MAX)) {
+                return Ok(true);
+            }
+            next = timeline.next_part(prefix.project).filter(|key| key.path.starts_with(&prefix.path));
+        }
+        Ok(false)
+    }
+
     /// The timeline of the ring that holds this key. It covers every version that this user has read there.
     async fn timeline_at(&self, key: &Key) -> Result<Certified<Timeline>, Error> {
         let (reading, provenance) =

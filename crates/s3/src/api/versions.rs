@@ -59,6 +59,9 @@ pub async fn list_object_versions(
     if let Some(links) = &listing.links {
         Box::pin(links.require_none_above_listing(prefix, size - page.room)).await?;
     }
+    if page.shows_history {
+        Box::pin(bucket.require_true_history(prefix)).await?;
+    }
 
     let next = page.last.filter(|_| page.is_truncated);
     Ok(names.reply(ListObjectVersionsOutput {

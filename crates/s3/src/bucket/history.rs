@@ -7,10 +7,10 @@
 
 use keel_client::{Error, Pick, Recency};
 use keel_proof::catalog::{Record, project_key, token_of_claim};
-use keel_proof::{Key, Version, Versioning};
+use keel_proof::{Key, Time, Version, Versioning};
 
 use super::{Bucket, Object, VersionId};
-use crate::failure::{Result, fail};
+use crate::failure::{Failure, Result, fail};
 
 impl Bucket<'_> {
     /// Whether the history is shown, going by the ring that holds this key.
@@ -40,7 +40,34 @@ impl Bucket<'_> {
         Ok(())
     }
 
+    /// Fails if a listing of this history would mislead. A tool takes each version to have been current until the next, and
+    /// a name with none to have been absent. It does not say which time it wants.
+    pub async fn require_true_history(&self, prefix: &str) -> Result<()> {
+        if self.user.has_lost_since(&self.key(prefix), self.founded().await?).await? {
+            let why = "a recovery may have lost saves of this project, and a listing of versions cannot show for which \
+                       times; read it at a time through `keel s3 --at`, or see `keel log`";
+            return Err(Failure::custom("NoLongerKept", http::StatusCode::GONE, why.into()));
+        }
+        if let Some(links) = self.links() {
+            Box::pin(links.require_never_one_above(prefix)).await?;
+        }
+        Ok(())
+    }
+
+    /// A claim may have been written again, by a restoration or after a loss. The salt is the time by its founder's clock.
+    async fn founded(&self) -> Result<Time> {
+        let claim = self.claim().await?;
+        Ok(match Record::from_metadata(&claim.metadata) {
+            Some(Record::Project(project)) => claim.time.min(Time(project.salt)),
+            _ => Time(0),
+        })
+    }
+
     async fn is_made_by_s3(&self) -> Result<bool> {
+        Ok(token_of_claim(&self.claim().await?.metadata).is_some())
+    }
+
+    async fn claim(&self) -> Result<Version> {
         let is_ours = |claim: &Version| matches!(Record::from_metadata(&claim.metadata), Some(Record::Project(it)) if it.id == self.project);
         // A claim does not change, so any copy will do that has it. Then the catalog's ring need not be up.
         let name = project_key(self.name);
@@ -53,7 +80,7 @@ impl Bucket<'_> {
         let Some(claim) = claim.filter(is_ours) else {
             fail!(NoSuchBucket, "the project {} has been removed", self.name)
         };
-        Ok(token_of_claim(&claim.metadata).is_some())
+        Ok(claim)
     }
 
     /// The version with this id, if the history is shown and has it.

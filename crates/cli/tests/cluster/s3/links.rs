@@ -202,3 +202,19 @@ async fn nothing_behind_a_link_passes_for_missing_or_for_all() {
     }
     shell.run("rm -r --yes keel://demo/latest/b");
 }
+
+#[test]
+fn no_history_is_listed_behind_what_was_a_link() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir -p t/store; echo x > t/store/x; ln -s store t/latest; keel cp -r t keel://demo/t; keel rm keel://demo/t/latest",
+    );
+    let gateway = Gateway::start(&shell, "");
+    let (status, page) = gateway.ask("GET /demo?prefix=t%2Flatest%2F&versions=", &[], "");
+    assert!(status >= 400 && page.contains("is a link in version 1"), "{page}");
+    assert_eq!(
+        elements(&gateway.ask("GET /demo?prefix=t%2Fstore%2Fx&versions=", &[], "").1, "Key"),
+        ["t/store/x"]
+    );
+}
