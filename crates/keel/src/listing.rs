@@ -18,6 +18,8 @@ pub struct Listing {
     page: std::vec::IntoIter<Entry>,
     /// Set if links are followed.
     links: Option<Links>,
+    /// How many entries are read before the first of them is returned.
+    wanted: usize,
 }
 
 impl Listing {
@@ -38,6 +40,7 @@ impl Listing {
             prefix: prefix.path,
             page: Default::default(),
             links,
+            wanted: Lister::PART_ITEMS,
         }
     }
 
@@ -49,7 +52,7 @@ impl Listing {
             }
             // A page that is dropped, or not remembered, must be read again.
             let mut lister = self.lister.clone();
-            let items = self.keel.remembering(lister.next()).await?;
+            let items = self.keel.remembering(lister.next_of(self.wanted)).await?;
             self.require_no_link_above(&lister, items.as_deref()).await?;
             let Some(items) = items else {
                 self.lister = lister;
@@ -104,6 +107,7 @@ impl Listing {
     /// All the remaining entries.
     pub async fn collect(mut self) -> Result<Vec<Entry>> {
         let mut entries = Vec::new();
+        self.wanted = usize::MAX;
         while let Some(entry) = self.next().await? {
             entries.push(entry);
         }

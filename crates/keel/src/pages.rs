@@ -38,9 +38,9 @@ pub struct Window {
 }
 
 impl Pages {
-    /// The next items, which may be none, or `None` at the end.
+    /// The next items, which may be none, or `None` at the end. There are some thousands at most.
     pub async fn next(&mut self) -> Result<Option<Vec<Listed>>> {
-        self.next_of(usize::MAX).await
+        self.next_of(Lister::PART_ITEMS).await
     }
 
     pub(crate) async fn next_of(&mut self, wanted: usize) -> Result<Option<Vec<Listed>>> {

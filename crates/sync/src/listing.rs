@@ -9,11 +9,13 @@ use crate::local::Disks;
 use crate::scope::Subtrees;
 use crate::{Entry, Excludes, Exclusions, LocalEntry, LocalPath, OutwardLink, Remote, Session, Stored};
 
+pub type Entries = BTreeMap<String, Entry>;
+
 /// The entries of a folder, by name. A name is a path from the top of the folder, and the top's own name is empty.
 /// A folder's name ends in a slash, so it sorts just before everything that the folder holds.
 #[derive(Default)]
 pub struct Listing {
-    pub entries: BTreeMap<String, Entry>,
+    pub entries: Entries,
     pub unstorable: Vec<Unstorable>,
     pub excluded: Exclusions,
     /// The local links that lead out of the folder, and were not followed.
@@ -109,6 +111,12 @@ impl Listing {
     pub(crate) fn has_name(&self, name: &str) -> bool {
         self.entries.contains_key(name) || self.entries.contains_key(&format!("{name}/"))
     }
+}
+
+/// Takes out the entries whose names are less than `past`.
+pub(crate) fn take_before(entries: &mut Entries, past: &str) -> Entries {
+    let rest = entries.split_off(past);
+    std::mem::replace(entries, rest)
 }
 
 /// The names of the folders on the way to `name`, outermost first, without the top.

@@ -58,29 +58,70 @@ impl Session<'_> {
 
     /// Every file, link and folder marker in a folder and below it. A folder with none of these does not exist.
     pub async fn files_in(&self, folder: &Remote) -> Result<Vec<Stored>> {
-        let (prefix, mut files) = (folder.join(""), Vec::new());
-        let reader = self.user.reader_of(folder.project, &folder.address.project).await;
+        let mut pages = StoredPages::open(*self, folder).await?;
+        let mut files = Vec::new();
+        while let Some(more) = pages.next_of(usize::MAX).await? {
+            files.extend(more);
+        }
+        Ok(files)
+    }
+}
+
+/// The files of [`Session::files_in`], in order, some at a time.
+pub(crate) struct StoredPages<'a> {
+    session: Session<'a>,
+    pub folder: Remote,
+    reader: User,
+    lister: Lister<'static>,
+    has_files: bool,
+}
+
+impl<'a> StoredPages<'a> {
+    pub async fn open(session: Session<'a>, folder: &Remote) -> Result<Self> {
+        let reader = session.user.reader_of(folder.project, &folder.address.project).await;
         let reader = reader.with_context(|| folder.address.to_string())?;
-        let mut lister = Lister::new(&reader, prefix.key(), "", self.recency);
+        let mut lister = Lister::new(&reader, folder.join("").key(), "", session.recency);
         lister.skips_denied = LeftBehind::parse(&folder.address.project).is_some();
-        while let Some(items) = lister.next().await.with_context(|| prefix.address.to_string())? {
+        Ok(Self { session, folder: folder.clone(), reader, lister, has_files: false })
+    }
+
+    /// At least one file, and about `wanted` at most. `None` at the end.
+    pub async fn next_of(&mut self, wanted: usize) -> Result<Option<Vec<Stored>>> {
+        let Remote { address, project, .. } = &self.folder;
+        let mut files = Vec::new();
+        while files.is_empty()
+            && let Some(items) =
+                self.lister.next_of(wanted).await.with_context(|| address.join("").to_string())?
+        {
             files.extend(items.into_iter().filter_map(|item| match item {
-                Listed::File { path, version } => {
-                    Stored::of(folder.address.with_path(path), folder.project, version)
-                }
+                Listed::File { path, version } => Stored::of(address.with_path(path), *project, version),
                 Listed::Folder { .. } => None,
             }));
         }
-        let path = &prefix.address.path;
-        let links = Links::new(&reader, Key::new(folder.project, ""), self.recency).after_reading(path);
-        let look = Box::pin(links.require_none_above_listing(path, files.len())).await;
-        self.remember()?;
-        look.with_context(|| folder.address.to_string())?;
-        if files.is_empty() && !folder.address.path.is_empty() {
-            return Err(Error::NotFound("there is no such folder".into()))
-                .context(folder.address.to_string());
+        if !self.has_files {
+            self.require_folder(files.len()).await?;
+            self.has_files = true;
         }
-        Ok(files)
+        if files.is_empty() {
+            self.session.remember()?;
+            return Ok(None);
+        }
+        Ok(Some(files))
+    }
+
+    /// Call it once the first files have been listed, or the listing has ended with none.
+    async fn require_folder(&self, files: usize) -> Result<()> {
+        let Remote { address, project, .. } = &self.folder;
+        let path = &address.join("").path;
+        let links =
+            Links::new(&self.reader, Key::new(*project, ""), self.session.recency).after_reading(path);
+        let look = Box::pin(links.require_none_above_listing(path, files)).await;
+        self.session.remember()?;
+        look.with_context(|| address.to_string())?;
+        if files == 0 && !address.path.is_empty() {
+            return Err(Error::NotFound("there is no such folder".into())).context(address.to_string());
+        }
+        Ok(())
     }
 }
 

@@ -37,6 +37,9 @@ pub struct Lister<'a> {
 }
 
 impl<'a> Lister<'a> {
+    /// How many items a caller wants at a time, if it keeps none of them. A shorter listing can start again if it is torn.
+    pub const PART_ITEMS: usize = 10_000;
+
     /// Lists the live files whose path starts with `prefix.path`, from the path `from` on.
     pub fn new(user: &User, prefix: Key, from: &str, recency: Recency) -> Self {
         let next = Some((from.to_owned(), recency));
@@ -66,7 +69,7 @@ impl<'a> Lister<'a> {
         self.next.as_ref().map(|(from, _)| from.as_str())
     }
 
-    /// The next items, which may be none, or `None` at the end.
+    /// The next ring's items, which may be none, or `None` at the end. It is for a caller that keeps them all.
     pub async fn next(&mut self) -> Result<Option<Vec<Listed>>, Error> {
         self.next_of(usize::MAX).await
     }

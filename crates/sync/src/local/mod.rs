@@ -21,5 +21,6 @@ pub use links::{LinkRule, OutwardLink, UntrustedLink};
 pub use path::LocalPath;
 pub(crate) use spelling::{fold, respell};
 pub(crate) use walk::Purpose;
+pub(crate) use walk::Walk;
 pub use write::sync_folder;
 pub(crate) use writers::may_change_unseen;

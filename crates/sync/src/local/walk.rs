@@ -6,6 +6,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
 use keel_client::{Draft, Error, Kind, Profile};
@@ -20,9 +21,9 @@ use super::path::stat_in;
 use super::secrets::is_secret;
 use super::{fold, kept};
 use crate::entry::Special;
-use crate::listing::split;
+use crate::listing::{split, take_before};
 use crate::scope::Scope;
-use crate::{Address, Entry, Excludes, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
+use crate::{Address, Entries, Entry, Excludes, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
 
 /// The `statfs` types of tmpfs, ramfs and hugetlbfs, and of an overlay, which does not say what is below it.
 pub(super) const IN_MEMORY: [u32; 4] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0x794c_7630];
@@ -47,8 +48,13 @@ pub(crate) enum Purpose {
     Comparing,
 }
 
-struct Walk<'a> {
-    listing: Listing,
+static WHOLE: LazyLock<Scope> = LazyLock::new(Scope::whole);
+
+type OnFolder<'a> = &'a mut dyn FnMut(&str, &LocalPath);
+
+pub(crate) struct Walk<'a> {
+    pub listing: Listing,
+    /// The last is listed next.
     folders: Vec<Folder>,
     /// The top, with its links resolved.
     top: PathBuf,
@@ -59,7 +65,7 @@ struct Walk<'a> {
     purpose: Purpose,
     spares_secrets: bool,
     scope: &'a Scope,
-    on_folder: &'a mut dyn FnMut(&str, &LocalPath),
+    on_folder: Option<OnFolder<'a>>,
 }
 
 impl Listing {
@@ -80,29 +86,6 @@ impl Listing {
             &Scope::whole(),
             &mut |_, _| {},
         )
-    }
-
-    /// As [`Self::of_local`], with all that deleting the folder would destroy: profiles, keys and kept files too.
-    pub fn of_all_local(
-        path: &LocalPath,
-        in_keel: &Address,
-        excludes: &Excludes,
-        follows_links: bool,
-    ) -> Result<Self> {
-        let whole = &Scope::whole();
-        let mut listing = Self::of_local_part(
-            path,
-            in_keel,
-            excludes,
-            follows_links,
-            Purpose::Comparing,
-            whole,
-            &mut |_, _| {},
-        )?;
-        listing
-            .entries
-            .retain(|name, entry| !(entry.is_folder() && name.split('/').any(kept::is_folder_name)));
-        Ok(listing)
     }
 
     /// ⚠ Asks by name for each file that only `in_keel` has, and adds those that are there. Call it before those are deleted,
@@ -150,6 +133,24 @@ impl Listing {
         scope: &Scope,
         on_folder: &mut dyn FnMut(&str, &LocalPath),
     ) -> Result<Self> {
+        let mut walk = Walk::begin(path, in_keel, excludes, follows_links, purpose, scope, Some(on_folder))?;
+        while walk.list_next() {}
+        walk.sort_links();
+        Ok(walk.listing)
+    }
+}
+
+impl<'a> Walk<'a> {
+    /// Lists the top.
+    fn begin(
+        path: &LocalPath,
+        in_keel: &'a Address,
+        excludes: &'a Excludes,
+        follows_links: bool,
+        purpose: Purpose,
+        scope: &'a Scope,
+        on_folder: Option<OnFolder<'a>>,
+    ) -> Result<Self> {
         let top = path.to_path();
         if !top.try_exists()? {
             return Err(Error::NotFound(format!("{}: there is no such local folder", top.display())).into());
@@ -158,7 +159,7 @@ impl Listing {
         let is_named_profile = Profile::FILES.iter().all(|file| top.join(file).exists());
         let mut walk = Walk {
             spares_secrets: purpose == Purpose::Copying && !is_named_profile,
-            listing: Self::default(),
+            listing: Listing::default(),
             folders: Vec::new(),
             top,
             user,
@@ -171,21 +172,61 @@ impl Listing {
         };
         let top = Folder { name: String::new(), path: path.clone(), disk: None, links: Vec::new() };
         walk.list(&top).with_context(|| format!("cannot list {path}"))?;
-        while let Some(folder) = walk.folders.pop() {
-            if let Err(error) = walk.list(&folder) {
-                walk.refuse(folder.name, &folder.path, error);
-            }
-        }
-        walk.listing.outward_links.sort_by_cached_key(|link| link.path.to_path());
-        Ok(walk.listing)
+        walk.sort_folders_from(0);
+        Ok(walk)
     }
-}
 
-impl Walk<'_> {
+    pub fn to_compare(
+        path: &LocalPath,
+        in_keel: &'a Address,
+        excludes: &'a Excludes,
+        follows_links: bool,
+    ) -> Result<Self> {
+        Self::begin(path, in_keel, excludes, follows_links, Purpose::Comparing, &WHOLE, None)
+    }
+
+    /// Lists about `wanted` more entries, and takes out all that no later one can come before. `None` at the end.
+    pub fn next_part(&mut self, wanted: usize) -> Option<Entries> {
+        let enough = self.listing.entries.len() + wanted;
+        while self.listing.entries.len() < enough && self.list_next() {}
+        let mut part = match self.folders.last() {
+            Some(next) => take_before(&mut self.listing.entries, &next.name),
+            None if self.listing.entries.is_empty() => {
+                self.sort_links();
+                return None;
+            }
+            None => std::mem::take(&mut self.listing.entries),
+        };
+        part.retain(|name, entry| !(entry.is_folder() && name.split('/').any(kept::is_folder_name)));
+        Some(part)
+    }
+
+    /// Lists the folder with the least name, if any is left.
+    fn list_next(&mut self) -> bool {
+        let Some(folder) = self.folders.pop() else { return false };
+        let others = self.folders.len();
+        if let Err(error) = self.list(&folder) {
+            self.refuse(folder.name, &folder.path, error);
+        }
+        self.sort_folders_from(others);
+        true
+    }
+
+    /// All that is in a folder comes before each later folder, so only the newest need sorting.
+    fn sort_folders_from(&mut self, first: usize) {
+        self.folders[first..].sort_unstable_by(|a, b| b.name.cmp(&a.name));
+    }
+
+    fn sort_links(&mut self) {
+        self.listing.outward_links.sort_by_cached_key(|link| link.path.to_path());
+    }
+
     /// Adds a folder and the files and links in it, and notes its subfolders.
     fn list(&mut self, at: &Folder) -> Result<()> {
         let folder = at.path.open_folder()?;
-        (self.on_folder)(&at.name, &at.path);
+        if let Some(on_folder) = &mut self.on_folder {
+            on_folder(&at.name, &at.path);
+        }
         let items = match self.scope.parts_in(&at.name) {
             Some(parts) => parts_found(&folder, parts),
             None => all_parts(&folder).map_err(io::Error::from)?,

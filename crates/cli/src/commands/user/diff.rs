@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::User;
-use keel_sync::{Entry, Lack, Listing, LocalEntry, LocalPath, Stored};
+use keel_sync::{Entries, Entry, Excludes, Lack, LocalEntry, LocalPath, Parts, Stored};
 use serde_json::json;
 
 use super::address::{Address, Place};
@@ -45,28 +45,51 @@ pub struct Difference {
     pub has_same_bytes: bool,
 }
 
-type Entries = BTreeMap<String, Entry>;
-
 pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let ((Place::Keel(in_keel), _) | (_, Place::Keel(in_keel))) = (&args.first, &args.second) else {
         return usage("one side must be a keel://project/path");
     };
-    let (first, second) =
-        match tokio::try_join!(file_at(user_ctx, &args.first), file_at(user_ctx, &args.second))? {
-            (Some(first), Some(second)) => {
-                let alone = |entry| Entries::from([(in_keel.file_name().to_owned(), entry)]);
-                (alone(first), alone(second))
-            }
-            (None, None) => {
-                let list = |place| entries_in(user_ctx, place, in_keel, &args.picking);
-                tokio::try_join!(list(&args.first), list(&args.second))?
-            }
-            _ => {
-                return usage(
-                    "only one of the two is a file; to compare folders of that name, end both with /",
-                );
-            }
-        };
+    match tokio::try_join!(file_at(user_ctx, &args.first), file_at(user_ctx, &args.second))? {
+        (Some(first), Some(second)) => {
+            let alone = |entry| Entries::from([(in_keel.file_name().to_owned(), entry)]);
+            user_ctx.show(
+                compare(user_ctx, args, alone(first), alone(second)).await?.iter().map(Difference::line),
+            )
+        }
+        (None, None) => compare_folders(user_ctx, args, in_keel).await,
+        _ => usage("only one of the two is a file; to compare folders of that name, end both with /"),
+    }
+}
+
+async fn compare_folders(user_ctx: &UserCtx, args: &Args, in_keel: &Address) -> Result<()> {
+    let excludes = args.picking.excludes()?;
+    let open = |place| parts_of(user_ctx, place, in_keel, &excludes, args.picking.follow_links);
+    let (mut first, mut second) = tokio::try_join!(open(&args.first), open(&args.second))?;
+    // The last difference is held back, until the next shows whether it needs a line.
+    let mut held = None::<Difference>;
+    loop {
+        let part = first.next_beside(&mut second).await?;
+        if let Some(unlisted) = first.findings().unstorable.pop().or(second.findings().unstorable.pop()) {
+            return Err(unlisted.into());
+        }
+        let Some((in_first, in_second)) = part else { return user_ctx.show(held.map(|last| last.line())) };
+        let mut lines = Vec::new();
+        for next in compare(user_ctx, args, in_first, in_second).await? {
+            lines.extend(held.filter(|last| !last.shows_by(&next)).map(|last| last.line()));
+            held = Some(next);
+        }
+        if !lines.is_empty() {
+            user_ctx.show(lines)?;
+        }
+    }
+}
+
+async fn compare(
+    user_ctx: &UserCtx,
+    args: &Args,
+    first: Entries,
+    second: Entries,
+) -> Result<Vec<Difference>> {
     let mut differences = match (&args.first, &args.second) {
         (Place::Keel(_), Place::Keel(_)) => {
             differences(&user_ctx.user, first, second, lack_in_either).await?
@@ -79,10 +102,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     {
         differences.retain(|it| !it.name.is_empty());
     }
-    let nexts = differences.iter().skip(1).map(Some).chain([None]);
-    let shown =
-        differences.iter().zip(nexts).filter(|(it, next)| !next.is_some_and(|next| it.shows_by(next)));
-    user_ctx.show(shown.map(|(it, _)| it.line()))
+    Ok(differences)
 }
 
 fn lack_in_either(first: &Entry, second: &Entry) -> Option<Lack> {
@@ -144,23 +164,22 @@ async fn file_at(user_ctx: &UserCtx, place: &Place) -> Result<Option<Entry>> {
     }
 }
 
-async fn entries_in(
-    user_ctx: &UserCtx,
+async fn parts_of<'a>(
+    user_ctx: &'a UserCtx,
     place: &Place,
-    in_keel: &Address,
-    picking: &Picking,
-) -> Result<Entries> {
-    let excludes = picking.excludes()?;
-    let mut listing = match place {
+    in_keel: &'a Address,
+    excludes: &'a Excludes,
+    follows_links: bool,
+) -> Result<Parts<'a>> {
+    match place {
         Place::Keel(folder) => {
-            Listing::of_keel(user_ctx.session(), &user_ctx.remote(folder).await?, &excludes).await?
+            Parts::of_keel(user_ctx.session(), &user_ctx.remote(folder).await?, excludes).await
         }
         Place::Local(top) => {
-            Listing::of_all_local(&LocalPath::anchored(top)?, in_keel, &excludes, picking.follow_links)?
+            Parts::of_all_local(&LocalPath::anchored(top)?, in_keel, excludes, follows_links)
         }
         Place::Standard => unreachable!("it was refused as a file"),
-    };
-    listing.unstorable.pop().map_or(Ok(listing.entries), |unlisted| Err(unlisted.into()))
+    }
 }
 
 impl Difference {

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use keel::{DeletedFile, Identity, Scan};
 use keel_proof::Listed;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::address::{Address, When};
 use super::exit::usage;
@@ -59,7 +59,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
 /// Shows the items that start with `prefix`, and returns how many there were. A folder's marker is shown only for
 /// an empty folder below `prefix`, since nothing else would show that folder.
 async fn list(user_ctx: &UserCtx, args: &Args, prefix: &Address) -> Result<usize> {
-    let folder_line = |path| line(prefix, &Listed::Folder { path }, args.long);
+    let folder_line = |path| line(user_ctx, prefix, &Listed::Folder { path }, args.long);
     // The last marker is held back until the next item shows whether its folder is empty.
     let mut marker: Option<String> = None;
     let mut count = 0;
@@ -77,7 +77,7 @@ async fn list(user_ctx: &UserCtx, args: &Args, prefix: &Address) -> Result<usize
                 {
                     marker = Some(path.clone()).filter(|folder| *folder != prefix.path);
                 }
-                _ => lines.push(line(prefix, &item, args.long)),
+                _ => lines.push(line(user_ctx, prefix, &item, args.long)),
             }
         }
         user_ctx.show(lines)?;
@@ -111,20 +111,34 @@ fn deleted_line(
     Line { text: format!("{}  {author:<28}  {kept:<16}  {}", show::date(delete.time), printable(path)), json }
 }
 
-fn line(within: &Address, item: &Listed, long: bool) -> Line {
-    let (path, details, json) = match item {
-        Listed::File { path, version } => {
-            let (size, number) = (version.content.map_or(0, |content| content.size), version.number);
-            let is_link = Attributes::of_version(path, version).kind == Kind::Link;
-            let size = if is_link { "link".into() } else { size.to_string() };
-            let details = format!("{size:>13}  {}  v{number:<4}", show::date(version.time));
-            (path, details, show::version(&within.with_path(path), version))
+/// Only the form that is shown is made, since the other would take most of a long listing's time.
+fn line(user_ctx: &UserCtx, within: &Address, item: &Listed, long: bool) -> Line {
+    if user_ctx.json {
+        Line { text: String::new(), json: as_json(within, item) }
+    } else {
+        Line { text: as_text(item, long), json: Value::Null }
+    }
+}
+
+fn as_json(within: &Address, item: &Listed) -> Value {
+    match item {
+        Listed::File { path, version } => show::version(&within.with_path(path), version),
+        Listed::Folder { path } => {
+            json!({ "url": within.with_path(path).url(), "path": path, "folder": true })
         }
-        Listed::Folder { path } => (
-            path,
-            String::new(),
-            json!({ "url": within.with_path(path).url(), "path": path, "folder": true }),
-        ),
+    }
+}
+
+fn as_text(item: &Listed, long: bool) -> String {
+    let (Listed::File { path, .. } | Listed::Folder { path }) = item;
+    let details = match item {
+        _ if !long => return printable(path),
+        Listed::File { version, .. } => {
+            let is_link = Attributes::of_version(path, version).kind == Kind::Link;
+            let size = if is_link { "link".into() } else { version.size().to_string() };
+            format!("{size:>13}  {}  v{:<4}", show::date(version.time), version.number)
+        }
+        Listed::Folder { .. } => String::new(),
     };
-    Line { text: if long { format!("{details:42}  {}", printable(path)) } else { printable(path) }, json }
+    format!("{details:42}  {}", printable(path))
 }

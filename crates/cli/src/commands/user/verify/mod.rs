@@ -1,29 +1,22 @@
 //! `keel verify`
 
+mod checks;
 mod local;
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Certified, Error, Kind, PrivacyError, Recency, WHOLE};
-use keel_proof::{Key, Version};
-use keel_sync::{Entry, Listing, LocalPath};
+use anyhow::Result;
+use keel_client::Recency;
+use keel_sync::{Excludes, Exclusions, LocalPath, Parts};
 use serde_json::json;
 
 use super::address::Address;
 use super::exit::{mismatch, usage};
 use super::folder::{Picking, count_links, counted, name_links, tell_findings};
 use super::show::{self, Line};
-use super::user_ctx::{Stored, UserCtx};
+use super::user_ctx::UserCtx;
+use checks::Checks;
 use local::{Findings, Unsaved};
-
-const AT_ONCE: usize = 32;
-
-/// Asking for a small file's bytes takes a round trip, and little else.
-const ASKED_AT_ONCE: usize = 256;
-const SMALL_BYTES: u64 = 64 * 1024;
 
 /// Show whether your work is safe, and where. The answer rests only on signatures that this machine checks.
 #[derive(clap::Args)]
@@ -62,55 +55,19 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
     args.picking.check(args.recursive, args.local.is_some())?;
     let excludes = args.picking.excludes()?;
-    let listing = match args.recursive {
-        true => {
-            Some(Listing::of_keel(user_ctx.session(), &user_ctx.remote(address).await?, &excludes).await?)
-        }
+    let mut checks = Checks::new(user_ctx, address, args.read);
+    let (findings, excluded) = match args.recursive {
+        true => verify_folder(user_ctx, args, &excludes, &mut checks).await?,
         false if address.is_folder() => return usage(format!("{address} is a folder; use -r")),
-        false => None,
-    };
-    let files = match &listing {
-        Some(listing) => listing.entries.values().filter_map(Entry::stored).cloned().collect(),
-        None => vec![user_ctx.find(address, None).await?.stored()],
-    };
-    let mut excluded = listing.as_ref().map(|listing| listing.excluded.clone()).unwrap_or_default();
-    let lost = lost_among(user_ctx, &files, args.read).await?;
-    let findings = match (&args.local, &listing) {
-        (Some(top), Some(saved)) => {
-            let top = LocalPath::top(top);
-            let mut listing = Listing::of_all_local(&top, address, &excludes, args.picking.follow_links)?;
-            listing.respell(&top, saved);
-            excluded.extend(&listing.excluded);
-            Findings {
-                extras: local::extras(&listing, saved),
-                outward_links: std::mem::take(&mut listing.outward_links),
-                has_other_top: local::has_other_top(&listing, saved, user_ctx.umask),
-                unsaved: local::check_folder(user_ctx, listing, saved, &lost).await?,
-            }
-        }
-        (Some(path), None) => Findings {
-            outward_links: Vec::from_iter(local::link_at(path, &files[0])?),
-            unsaved: Vec::from_iter(local::check_file(user_ctx, path, &files[0], &lost).await?),
-            ..Findings::default()
-        },
-        (None, _) => Findings::default(),
+        false => (verify_file(user_ctx, args, &mut checks).await?, Exclusions::default()),
     };
     tell_findings(user_ctx, &excludes, &excluded, &[], true);
     // Where a local file differs, the report says more than a failed check would.
-    if args.read || findings.unsaved.is_empty() {
-        let check = |file| check(user_ctx, file, args.read);
-        let others = files.iter().filter(|file| !lost.contains(&file.key));
-        stream::iter(others).map(check).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+    if let Some(failure) = checks.failure.take().filter(|_| args.read || findings.unsaved.is_empty()) {
+        return Err(failure);
     }
-    user_ctx.show([report(
-        user_ctx,
-        args,
-        &files,
-        evidence(user_ctx, address, &files).await?,
-        &findings,
-        &lost,
-    )])?;
-    match (findings.unsaved.len(), lost.len()) {
+    user_ctx.show([report(user_ctx, args, &checks, &findings)])?;
+    match (findings.unsaved.len(), checks.lost.len()) {
         (0, 0) if findings.extras.is_empty() || args.allow_extra => Ok(()),
         (0, 0) => mismatch(format!(
             "a download would differ, since Keel has {} more; `keel sync --delete` removes what you have removed, and \
@@ -122,72 +79,58 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
 }
 
-/// The files whose bytes the ring lacks. If all are about to be read, that shows it of all but those that a recovery kept.
-async fn lost_among<'a>(
+async fn verify_file(user_ctx: &UserCtx, args: &Args, checks: &mut Checks<'_>) -> Result<Findings> {
+    let file = user_ctx.find(&args.address, None).await?.stored();
+    checks.add(&[&file]).await?;
+    let Some(path) = &args.local else { return Ok(Findings::default()) };
+    Ok(Findings {
+        outward_links: Vec::from_iter(local::link_at(path, &file)?),
+        unsaved: Vec::from_iter(local::check_file(user_ctx, path, &file, &checks.lost).await?),
+        ..Findings::default()
+    })
+}
+
+async fn verify_folder(
     user_ctx: &UserCtx,
-    files: &'a [Stored],
-    reads_all: bool,
-) -> Result<BTreeSet<&'a Key>> {
-    let (small, large): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.content.size <= SMALL_BYTES);
-    let mut lost = BTreeSet::new();
-    for (files, at_once) in [(small, ASKED_AT_ONCE), (large, AT_ONCE)] {
-        let answers = stream::iter(files).map(async |file| (file, is_lost(user_ctx, file, reads_all).await));
-        let mut answers = answers.buffer_unordered(at_once);
-        while let Some((file, is_lost)) = answers.next().await {
-            if is_lost.with_context(|| file.address.to_string())? {
-                lost.insert(&file.key);
-            }
+    args: &Args,
+    excludes: &Excludes,
+    checks: &mut Checks<'_>,
+) -> Result<(Findings, Exclusions)> {
+    let mut saved =
+        Parts::of_keel(user_ctx.session(), &user_ctx.remote(&args.address).await?, excludes).await?;
+    let Some(top) = args.local.as_deref().map(LocalPath::top) else {
+        while let Some(part) = saved.next().await? {
+            checks.add_entries(&part).await?;
         }
+        return Ok((Findings::default(), std::mem::take(&mut saved.findings().excluded)));
+    };
+    let mut here = Parts::of_all_local(&top, &args.address, excludes, args.picking.follow_links)?;
+    let mut unsettled = local::Unsettled::default();
+    while let Some((local, in_keel)) = here.next_beside(&mut saved).await? {
+        checks.add_entries(&in_keel).await?;
+        unsettled.add(user_ctx, local, in_keel, &checks.lost).await?;
     }
-    Ok(lost)
-}
-
-async fn is_lost(user_ctx: &UserCtx, file: &Stored, reads_all: bool) -> Result<bool> {
-    if reads_all { file.is_lost(&user_ctx.user).await } else { Ok(!file.has_bytes(&user_ctx.user).await?) }
-}
-
-/// A fresh header from each ring that holds some of these files, which must be sorted.
-async fn evidence(
-    user_ctx: &UserCtx,
-    address: &Address,
-    files: &[Stored],
-) -> Result<Vec<Certified<Option<Version>>>> {
-    let (reader, mut headers) = (user_ctx.reader(address).await?.0, Vec::<Certified<_>>::new());
-    for Stored { key, .. } in files {
-        if headers.last().is_none_or(|last| !last.certificate.header.range.contains(key)) {
-            headers.push(reader.fresh_evidence(key).await?);
-        }
-    }
-    Ok(headers)
-}
-
-/// Fails unless the version opens, and the servers keep the bytes that it names.
-async fn check(user_ctx: &UserCtx, file: &Stored, reads_all: bool) -> Result<()> {
-    let (range, address) = (if reads_all { WHOLE } else { 0..0 }, || file.address.to_string());
-    user_ctx.user.download(&file.key, file.content, range, tokio::io::sink()).await.with_context(address)?;
-    if !file.is_kept(&user_ctx.user).await.with_context(address)? {
-        return Err(Error::from(PrivacyError::Malformed)).with_context(address);
-    }
-    Ok(())
+    let mut excluded = std::mem::take(&mut saved.findings().excluded);
+    excluded.extend(&here.findings().excluded);
+    Ok((
+        unsettled.into_findings(user_ctx, &top, std::mem::take(here.findings()), &checks.lost).await?,
+        excluded,
+    ))
 }
 
 fn report(
     user_ctx: &UserCtx,
     args: &Args,
-    files: &[Stored],
-    headers: Vec<Certified<Option<Version>>>,
+    Checks { count, bytes, bare, last, headers, lost, .. }: &Checks,
     Findings { unsaved, extras, outward_links, has_other_top }: &Findings,
-    lost: &BTreeSet<&Key>,
 ) -> Line {
     let directory = user_ctx.keel.directory();
-    let bytes = files.iter().map(|file| file.content.size).fold(0, u64::saturating_add);
-    let count = files.iter().filter(|file| file.attributes().kind != Kind::Folder).count();
-    let what = match files {
-        [file] if !args.recursive => format!("version {} of {}", file.number, file.address),
+    let what = match last {
+        Some(file) if !args.recursive => format!("version {} of {}", file.number, file.address),
         _ => format!("{count} files in {}", args.address),
     };
-    let (mut rows, mut rings) = (vec![("saved", format!("{what}, {}", show::size(bytes)))], Vec::new());
-    for evidence in &headers {
+    let (mut rows, mut rings) = (vec![("saved", format!("{what}, {}", show::size(*bytes)))], Vec::new());
+    for evidence in headers {
         let (header, signers) = (&evidence.certificate.header, show::signers(&directory, evidence));
         let committee = user_ctx.keel.committee_of(evidence);
         let members: Vec<_> =
@@ -206,8 +149,7 @@ fn report(
     if lost.is_empty() {
         rows.push(("bytes", if args.read { "were all fetched and checked just now" } else { asked }.into()));
     }
-    let lost = Vec::from_iter(files.iter().filter(|file| lost.contains(&file.key)).map(|file| &file.address));
-    rows.extend(lost.iter().map(|address| ("BYTES LOST", address.to_string())));
+    rows.extend(lost.values().map(|address| ("BYTES LOST", address.to_string())));
     rows.extend(unsaved.iter().map(|Unsaved { path, why }| ("NOT SAVED", format!("{path}: {why}"))));
     if !args.allow_extra {
         rows.extend(extras.iter().map(|address| ("ONLY IN KEEL", address.to_string())));
@@ -229,11 +171,7 @@ fn report(
         if *has_other_top {
             rows.push(("note", "a download's top folder would have other permissions".into()));
         }
-        let bare = files
-            .iter()
-            .map(Stored::attributes)
-            .filter(|attributes| attributes.mode.is_none() || attributes.modified.is_none());
-        if let bare @ 1.. = bare.count() {
+        if *bare > 0 {
             rows.push(("note", format!("{bare} of the files were saved without permissions or a time")));
         }
     }
@@ -248,7 +186,7 @@ fn report(
         "unsaved": paths,
         "reasons": reasons,
         "extra": Vec::from_iter(extras.iter().map(Address::url)),
-        "lost": Vec::from_iter(lost.iter().map(|address| address.url())),
+        "lost": Vec::from_iter(lost.values().map(Address::url)),
         "outward_links": Vec::from_iter(outward_links.iter().map(|link| link.path.to_path().display().to_string())),
     });
     Line { text: show::table(&rows), json }
