@@ -105,6 +105,7 @@ Language models wrote every entry, and made every review and check that one repo
 **The disk**
 - [The Merkle map](the-merkle-map.md), and [the map on disk](the-map-on-disk.md): how wide a node is, and where it is kept
 - [A map larger than memory](a-map-larger-than-memory.md): dry runs on other threads, only while the disk is cold
+- [Long listings](long-listings.md): parts of 10,000, and comparing two folders as they stream
 - [Building large states](building-large-states.md): 100 million aged files with no request, and how like real ones they are
 - [One budget for memory](one-budget-for-memory.md): what the allocator keeps, caches that give way, and places on disk
 - [The store](the-store.md), and [one file for a vote](one-file-for-a-vote.md): what a sync waits for
