@@ -107,6 +107,8 @@ Language models wrote every entry, and made every review and check that one repo
 - [A map larger than memory](a-map-larger-than-memory.md): dry runs on other threads, only while the disk is cold
 - [Long listings](long-listings.md): parts of 10,000, and comparing two folders as they stream
 - [Building large states](building-large-states.md): 100 million aged files with no request, and how like real ones they are
+- [A user's own projects](own-projects.md): f+1 members name them, and why no proof or index in the catalog does
+- [Bulk changes](bulk-changes.md): deletes by the 256, erasing a project whole, and what keeps `rm -r` from its target
 - [One budget for memory](one-budget-for-memory.md): what the allocator keeps, caches that give way, and places on disk
 - [The store](the-store.md), and [one file for a vote](one-file-for-a-vote.md): what a sync waits for
 - [Copying a state](copying-a-state.md): when the descent may stop, and when a chunk is given up

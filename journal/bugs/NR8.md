@@ -8,11 +8,11 @@ A model found it. With one member and a secondary in reach, `keel ls --max-stale
 
 ## Cause
 
-A list asks for the user's right in every project. Since [TR5a](TR5a.md), "no right" has no proof, and needs f+1 members (rule Q9).
+Since [TR5a](TR5a.md), "no right" has no proof, and needs f+1 members (rule Q9). So does a ring's list of her projects (rule Q11), and the command then asks about each project as it did before.
 
 ## Fix
 
-None. To believe one server would let it hide a project from the list, which is a wrong answer. The cure is a proof of no right that names nobody.
+None. To believe one server would let it hide a project from the list, which is a wrong answer. The cure is a proof of no right that names nobody. [A user's own projects](../own-projects.md) has a design for one.
 
 ## Cost
 

@@ -288,7 +288,7 @@ impl Error {
         Self::Unfinished(Box::new(self))
     }
 
-    pub(crate) fn no_project(name: &str) -> Self {
+    pub fn no_project(name: &str) -> Self {
         Self::NotFound(format!(
             "there is no project named {name:?}; see `keel project ls`, or `keel project restore` if an S3 tool removed it"
         ))

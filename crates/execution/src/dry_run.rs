@@ -19,6 +19,7 @@ impl Rules {
             Op::Save { .. }
                 | Op::Delete { .. }
                 | Op::Move(_)
+                | Op::DeleteFiles(_)
                 | Op::Call(_)
                 | Op::Erase(_)
                 | Op::Share { .. }

@@ -90,7 +90,13 @@ pub(crate) fn require(holds: bool, otherwise: Refusal) -> Step {
 fn is_file_update(op: &Op) -> bool {
     matches!(
         op.plain(),
-        Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_) | Op::Stage(_) | Op::Publish(_)
+        Op::Save { .. }
+            | Op::Delete { .. }
+            | Op::Call(_)
+            | Op::Move(_)
+            | Op::Stage(_)
+            | Op::Publish(_)
+            | Op::DeleteFiles(_)
     )
 }
 
@@ -269,6 +275,7 @@ impl Execution {
                 return self.write(id, request, Write::delete(*condition));
             }
             Op::Move(moves) => return self.move_files(id, request, moves),
+            Op::DeleteFiles(files) => return self.delete_files(id, request, files),
             Op::Call(call) => return self.call(id, request, call),
             Op::Guarded(guarded) => return self.guarded(id, request, guarded),
             Op::ClearName(_) => self.clear_name(id, request)?,

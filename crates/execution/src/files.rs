@@ -2,9 +2,9 @@
 
 use keel_proof::content::Content;
 use keel_proof::{Condition, Metadata, Outcome, ProjectId, Refusal, Request, RequestId, StackInfo};
-use keel_proof::{Version, VersionNumber};
+use keel_proof::{Deletion, Key, Right, Version, VersionNumber};
 
-use crate::execution::{Execution, Step};
+use crate::execution::{Execution, Step, require};
 use crate::overlaps;
 use crate::write::Write;
 
@@ -30,6 +30,30 @@ impl Execution {
             self.supersede(key, previous.as_ref(), &version, overlap, upload.as_ref())?;
         }
         Ok(Outcome::Saved(version.number))
+    }
+
+    /// Rule X11. The outcome is the first file's new version, or a conflict with the first file that has changed.
+    pub(crate) fn delete_files(
+        &mut self,
+        id: RequestId,
+        request: &Request,
+        files: &[Deletion],
+    ) -> Step<Outcome> {
+        self.authorize(request, Right::Write)?;
+        let project = request.key.project;
+        let mut deletes = Vec::new();
+        for Deletion { path, version } in files {
+            let key = Key::new(project, path);
+            require(self.rules.committee.range.contains(&key), Refusal::SpansRings)?;
+            let latest = self.state.latest(&key)?;
+            if number_of(latest.as_ref()) != *version || !is_live(latest.as_ref()) {
+                return Ok(conflict_with(latest.as_ref()));
+            }
+            let delete = self.next_version(id, request, latest.as_ref(), None, Metadata::new())?;
+            deletes.push((key, latest, delete));
+        }
+        self.supersede_all(project, &deletes)?;
+        Ok(Outcome::Saved(deletes.first().map(|(.., delete)| delete.number).unwrap_or_default()))
     }
 
     /// Rule T2: the number of the version that follows `previous`.

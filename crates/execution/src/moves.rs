@@ -37,11 +37,7 @@ impl Execution {
             let deleted = self.next_version(id, request, Some(moved), None, Metadata::new())?;
             writes.extend([(to, target, saved), (from, source, deleted)]);
         }
-        let (mut ledger, mut replacements) = (self.ledger(project)?, Vec::new());
-        for (key, previous, version) in &writes {
-            replacements.push(self.plan_replacement(&mut ledger, key, previous.as_ref(), version, None)?);
-        }
-        self.apply_replacements(project, ledger, replacements)?;
+        self.supersede_all(project, &writes)?;
         self.state.note_move(project, self.time)?;
         Ok(Outcome::Saved(writes.first().map(|(.., saved)| saved.number).unwrap_or_default()))
     }

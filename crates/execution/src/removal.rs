@@ -1,6 +1,7 @@
 //! Removing a project, by two-phase commit with the catalog as the coordinator.
 //!
-//! - A ring freezes its part of a project only while that part has no live files, and then refuses every change.
+//! - A ring freezes its part of a project only while that part has no live files, unless the owner has those erased. It then
+//!   refuses every change.
 //! - The catalog commits only on certified proof that frozen rings cover the whole project, all in the same
 //!   attempt.
 //! - Until then, any writer can have the catalog cancel the attempt. So an owner who stops halfway blocks nobody.
@@ -36,10 +37,11 @@ impl Execution {
         let mut ledger = self.ledger(project)?;
         require(ledger.snapshots.count == 0, Refusal::HasSnapshots)?;
         let has_history = ledger.old_versions > 0 && history == History::MustBeEmpty;
-        if self.follows(Ruleset::THIRD) && (ledger.files > 0 || has_history) {
+        let has_files = ledger.files > 0 && history != History::EraseFiles;
+        if self.follows(Ruleset::THIRD) && (has_files || has_history) {
             require(!self.state.has_yet_to_shed(&self.rules.committee.range, project)?, Refusal::Shedding)?;
         }
-        require(ledger.files == 0, Refusal::NotEmpty)?;
+        require(!has_files, Refusal::NotEmpty)?;
         require(!has_history, Refusal::HasHistory)?;
         if self.follows(Ruleset::THIRD) && self.state.has_removed_any_snapshot(project)? {
             ledger.snapshots.written = self.born();

@@ -62,6 +62,20 @@ impl Execution {
         Ok(())
     }
 
+    /// Makes all of these versions the latest, or none. Each comes after its file's key and its latest version so far.
+    pub(crate) fn supersede_all(
+        &mut self,
+        project: ProjectId,
+        writes: &[(Key, Option<Version>, Version)],
+    ) -> Step {
+        let mut ledger = self.ledger(project)?;
+        let mut replacements = Vec::new();
+        for (key, previous, version) in writes {
+            replacements.push(self.plan_replacement(&mut ledger, key, previous.as_ref(), version, None)?);
+        }
+        self.apply_replacements(project, ledger, replacements)
+    }
+
     /// Works out the changes for a new version, and counts them in `ledger`. Nothing is written to the state.
     pub(crate) fn plan_replacement<'a>(
         &self,

@@ -61,19 +61,26 @@ fn weight_with(entry: &Entry, per_label: usize) -> usize {
     let request = &entry.signed.request;
     let per_byte = match request.op.plain() {
         // Most of these requests' bytes are metadata, which is only stored.
-        Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_) | Op::Stage(_) => 1,
+        Op::Save { .. }
+        | Op::Delete { .. }
+        | Op::Call(_)
+        | Op::Move(_)
+        | Op::Stage(_)
+        | Op::DeleteFiles(_) => 1,
         // The ring also notes when each key's right was decided.
         Op::Guarded(_) => 2 * WEIGHT_PER_BYTE,
         _ => WEIGHT_PER_BYTE,
     };
     let content = request.inline_content().map_or(0, |content| content.size as usize);
     let moved = if let Op::Move(moves) = request.op.plain() { moves.len() } else { 0 };
+    let deleted = if let Op::DeleteFiles(files) = &request.op { files.len() } else { 0 };
     let published = if let Op::Publish(publish) = request.op.plain() { publish.changes as usize } else { 0 };
     let call = if let Op::Call(call) = request.op.plain() { weight_of_call(call) } else { 0 };
     ENTRY_WEIGHT
         + call
         + weight_of_guards(request)
         + moved * MOVE_WEIGHT
+        + deleted * ENTRY_WEIGHT
         + published.min(PUBLISHED_SAVES) * ENTRY_WEIGHT
         + content
         + request.metadata().map_or(0, |metadata| metadata.len() * per_label)

@@ -67,7 +67,7 @@ pub use handle::{
 pub use keel_client::{Access, AddedKeys, Fingerprint, Identity, IdentityKind, KeyHolders, MemberList, Role};
 pub use keel_client::{Addition, LiveDevice};
 pub use keel_client::{Attributes, Certified, DeletedFile, Kind, Ticket, Timestamp, printable};
-pub use keel_client::{Changed, ClosedProject, ListedSnapshot, TakenSnapshot};
+pub use keel_client::{Changed, ClosedProject, ListedSnapshot, Readable, TakenSnapshot};
 pub use keel_proof::{Certificate, Condition, Metadata, Version, VersionNumber};
 pub use listing::Listing;
 pub use pages::{Pages, Scan, Window};

@@ -51,6 +51,7 @@ pub use crypto::keys::{PublicKey, SecretKey, Signature};
 pub use crypto::possession::OfferedKey;
 pub use crypto::work::Work;
 pub use files::attested::Attested;
+pub use files::deletion::Deletion;
 pub use files::ledger::{Cap, Ledger, Setting, Settings};
 pub use files::moves::{Move, PATH_LABEL};
 pub use files::query::{Answer, Found, Listed, Proof, Query};

@@ -31,6 +31,9 @@ pub const PAGE_NEWS: usize = 64;
 /// The files that one request may move.
 pub const MOVED_FILES: usize = 256;
 
+/// The files that one request may delete.
+pub const DELETED_FILES: usize = 256;
+
 /// The guards of one update.
 pub const GUARDS: usize = 32;
 

@@ -78,6 +78,12 @@ pub enum Reply {
     LeaderReplaced,
     /// From a courier (rule L13).
     Carried(CarriedVote),
+    /// The sender's word on the reader's projects, under the answer's header (rule Q11). It is a denial of all the others.
+    OwnProjects {
+        answer: Answer,
+        freshness: Option<Freshness>,
+        own: keel_proof::state::OwnProjects,
+    },
 }
 
 /// A member's [`Reply::Vote`], on its way through a courier.

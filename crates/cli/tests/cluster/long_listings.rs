@@ -1,12 +1,14 @@
-//! Folders of more files than are ever held together.
+//! Folders of more files than are ever held together, and lists of projects.
 
 use std::collections::BTreeSet;
+
+use keel_proof::RingId;
 
 use crate::harness::Cluster;
 use crate::projects::Shell;
 
 #[test]
-fn a_folder_of_several_parts_is_listed_and_compared() {
+fn a_folder_of_several_parts_is_listed_compared_moved_and_removed() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let folders = ["a", "a.b", "a/b", "a0"];
@@ -25,4 +27,46 @@ fn a_folder_of_several_parts_is_listed_and_compared() {
     shell.fails("verify -r keel://big/t --local t", 7, "4 local files are not saved");
     shell.script("keel sync --delete --force t keel://big/t; keel admin split --at big/t/a/b/5 --yes");
     assert_eq!(shell.run("diff keel://big@then/t keel://big/t"), changes);
+
+    shell.script("keel mv -r keel://big/t/a0 keel://big/u; keel rm -r keel://big/t");
+    assert_eq!(shell.json("du -s keel://big", "files"), [2999]);
+    assert_eq!(shell.run("cat keel://big/t/a/0 --version 1"), "x");
+    shell.fails("project rm --erase-files --yes big", 4, "snapshots");
+    shell.run("snapshot rm big then --yes");
+    shell.fails("project rm --erase-history big", 4, "still has files");
+    shell.fails("project rm --erase-files big", 2, "--yes");
+    assert_eq!(shell.run("cat keel://big/u/3"), "x");
+    shell.run("project rm --erase-files --yes big");
+    assert_eq!(shell.json("ls", "name"), ["demo"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_lists_her_own_projects_and_her_groups_and_needs_no_quorum_of_another_ring() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let run =
+        |script: &str| shell.script(&format!(r#"vera() {{ KEEL_HOME=$PWD/vera keel "$@"; }}; {script}"#));
+    run("keel admin invite vera --yes; vera login vera.invite; keel admin group lab --manager vera --yes");
+    assert_eq!(run("vera ls"), "");
+    run("vera group add lab vera; for name in direct group other; do keel project create $name; done
+         keel share direct vera; keel share group @lab; keel admin split --at direct/m --yes; vera project create own");
+    assert_eq!(run("vera ls | cut -d ' ' -f 1"), "direct\ngroup\nown\n");
+    run("keel unshare direct vera; vera group remove lab vera");
+    assert_eq!(run("vera ls | cut -d ' ' -f 1"), "own\n");
+
+    // Three primaries stop, which takes the quorum of one project's ring, and neither that of hers nor the catalog's.
+    shell.run("project create far --home tokyo");
+    let client = shell.profile.connect().unwrap().client().clone();
+    let mut members = vec![client.committee(RingId::CATALOG)];
+    for name in ["own", "far"] {
+        members.push(client.committee(client.project(name).await.unwrap().id.born_in()));
+    }
+    let mut victims = Vec::from_iter(&members[2].members);
+    victims.sort_by_key(|it| members.iter().filter(|ring| ring.member(it.server).is_ok()).count());
+    for victim in &victims[..3] {
+        cluster.kill(&[&format!("{}-primary", client.directory().site_name(victim.site))]);
+    }
+    assert!(run("vera ls 2>&1 > listed").contains("is down"));
+    assert_eq!(run("cut -d ' ' -f 1 listed"), "own\n");
+    shell.fails("ls", 5, "may lack 1 projects, such as far");
 }

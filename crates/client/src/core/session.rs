@@ -271,6 +271,7 @@ fn names_a_version_of_era_0(op: &Op) -> bool {
     match op.plain() {
         Op::Save { condition, .. } | Op::Delete { condition } => names_one(condition),
         Op::Erase(number) => is_one(number),
+        Op::DeleteFiles(files) => files.iter().any(|it| is_one(&it.version)),
         Op::Move(moves) => moves.iter().any(|it| is_one(&it.version) || is_one(&it.replaces)),
         Op::Call(call) => match &call.action {
             Action::Save { condition, .. }

@@ -362,14 +362,35 @@ impl Client {
 impl User {
     /// All projects. It is read with this user's floor, so it lacks no change that the user has made or seen.
     pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
-        // Names are looked up anonymously.
-        self.client.0.visitor.floors().iter().for_each(|floor| self.session.raise(floor.clone()));
+        self.adopt_visitors_floors();
         let mut records = self.records_under(catalog::project_key("").path, recency).await?;
         if recency != Recency::Fresh {
             records.merge(self.unlisted_news(&records).await?);
         }
         self.client.note_names(&records);
         Ok(records.projects().cloned().collect())
+    }
+
+    /// Names are looked up anonymously.
+    pub(super) fn adopt_visitors_floors(&self) {
+        self.client.0.visitor.floors().iter().for_each(|floor| self.session.raise(floor.clone()));
+    }
+
+    /// The entry of [`Self::projects`] with this name, for a user who has just read the catalog with that recency.
+    pub(super) async fn listed_project(
+        &self,
+        name: &str,
+        recency: Recency,
+    ) -> Result<Option<Project>, Error> {
+        let key = catalog::project_key(name);
+        let found = self.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?;
+        let mut records = self.client.record_in(key.path.clone(), &found);
+        let known = lock(&self.client.0.records).0.get(&key.path).cloned();
+        if let Some(known) = known.filter(|_| recency != Recency::Fresh) {
+            records.merge(Records(BTreeMap::from([(key.path, known)])));
+        }
+        self.client.note_names(&records);
+        Ok(records.project(name))
     }
 
     /// The newest known record of each project's name that was looked up, and that `listed` lacks or has older. An

@@ -69,7 +69,13 @@ pub(super) fn staged(publication: RequestId, op: Op) -> Result<Op, Error> {
     let (content, metadata) = match op {
         Op::Save { condition: Condition::Always, content, metadata } => (Some(content), metadata),
         Op::Delete { condition: Condition::Always } => (None, Metadata::new()),
-        Op::Save { .. } | Op::Delete { .. } | Op::Move(_) | Op::Call(_) | Op::After(_) | Op::Provided(_) => {
+        Op::Save { .. }
+        | Op::Delete { .. }
+        | Op::Move(_)
+        | Op::DeleteFiles(_)
+        | Op::Call(_)
+        | Op::After(_)
+        | Op::Provided(_) => {
             return Err(Error::Invalid(Invalid::Malformed(
                 "only a save or a delete with no condition can be staged",
             )));

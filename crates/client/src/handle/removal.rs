@@ -31,7 +31,7 @@ fn given_up(token: Hash) -> Hash {
 }
 
 impl User {
-    /// Removes a project that this user owns and that has no live files, and frees its name. After an error
+    /// Removes a project that this user owns, and frees its name. After an error
     /// other than an outage, the project is as it was. With [`History::Keep`], [`Self::restore_project`] undoes it.
     pub async fn remove_project(&self, name: &str, history: History) -> Result<(), Error> {
         self.remove_project_if(name, history, async { Ok(()) }).await
@@ -96,7 +96,7 @@ impl User {
                 self.cancel_removal(&rings).await.ok().filter(Removal::is_committed).ok_or(error)?
             }
         };
-        if history == History::Erase && decided.progress == Progress::Closed {
+        if history.is_erased() && decided.progress == Progress::Closed {
             // Another owner's removal came first, and kept the versions.
             Box::pin(self.erase_closed(project.id)).await?;
         }

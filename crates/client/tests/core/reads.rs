@@ -281,6 +281,34 @@ fn q9_the_denial_of_a_fresh_read_must_be_fresh() {
 }
 
 #[test]
+fn q11_no_secondaries_and_no_f_members_can_hide_a_project() {
+    let (ring, _, two, mut stage) = two_versions();
+    let (from, hers) = (ring.key(""), (ProjectId(77), Some("hers".to_owned())));
+    stage.start(Operation::Read {
+        query: Query::OwnProjects(from.clone()),
+        span: None,
+        recency: Recency::Fresh,
+    });
+    let (_, read) = stage.asked();
+    let word = |projects, next| Reply::OwnProjects {
+        answer: Answer { proof: Proof::default(), ..two.answer(&Query::Latest(ring.key("a"))) },
+        freshness: read.nonce.map(|nonce| two.freshness(nonce)),
+        own: state::OwnProjects { projects, next },
+    };
+    let members = Vec::from_iter(two.committee.servers());
+    let secondaries = ring.directory.servers.keys().filter(|server| !members.contains(server));
+    let (liars, honest_members) = members.split_at(two.committee.faults());
+    for server in secondaries.chain(liars).chain(liars) {
+        stage.reply(*server, word(Vec::new(), None));
+        assert!(stage.result().is_none(), "{server:?} was believed");
+    }
+    let next = ProjectId(from.project.0 + 1);
+    stage.reply(honest_members[0], word(vec![hers.clone()], Some(next)));
+    let Some(Ok(Done::Read(reading))) = stage.result() else { panic!("f+1 members have spoken") };
+    assert_eq!(reading.found, Found::OwnProjects { projects: vec![hers], next: Key::new(next, "") });
+}
+
+#[test]
 fn a_silent_server_is_hedged_then_avoided_then_probed() {
     let (ring, _, two, mut stage) = two_versions();
     let silent = stage.read(&ring, PLAIN).0;

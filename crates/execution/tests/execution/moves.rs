@@ -147,3 +147,37 @@ fn a_listing_is_torn_by_a_move_whose_source_is_not_kept_and_not_by_a_delete() {
     assert_eq!(ring.move_files(OWNER, &[first("a", "x")]), saved(1));
     assert_eq!(page(&ring), Found::Torn);
 }
+
+#[test]
+fn x11_files_are_deleted_together_only_at_the_versions_that_are_named() {
+    let mut ring = Ring::with_files(&["a", "b", "b", "c"]);
+    let delete = |files: &[(&str, u64)]| {
+        let deletion =
+            |&(path, number): &(&str, u64)| Deletion { path: path.into(), version: VersionNumber(number) };
+        Op::DeleteFiles(files.iter().map(deletion).collect())
+    };
+    let conflict = |latest, live| Outcome::Conflict { latest: VersionNumber(latest), live };
+    assert_eq!(ring.run(GUEST, file("a"), delete(&[("a", 1)])), DENIED);
+    assert_eq!(ring.run(OWNER, file("a"), delete(&[("a", 1), ("b", 1)])), conflict(2, true));
+    assert_eq!(ring.run(OWNER, file("a"), delete(&[("a", 1), ("z", 0)])), conflict(0, false));
+    assert_eq!(ring.live(&["a", "b", "c"]), [true; 3]);
+    assert_eq!(ring.run(OWNER, file("a"), delete(&[("a", 1), ("b", 2)])), saved(2));
+    assert_eq!(ring.run(OWNER, file("a"), delete(&[("a", 2), ("c", 1)])), conflict(2, false));
+    assert_eq!(ring.live(&["a", "b", "c"]), [false, false, true]);
+    let Ledger { files, live_bytes, old_versions, .. } = ring.counted();
+    assert_eq!((files, live_bytes, old_versions), (1, 10, 3));
+    for files in [&[("c", 1), ("c", 1)][..], &[("d", 1)], &[]] {
+        assert!(ring.request(OWNER, file("c"), delete(files)).check_shape().is_err());
+    }
+}
+
+#[test]
+fn a_ring_with_files_freezes_only_for_an_owner_who_has_them_erased() {
+    let mut ring = Ring::with_files(&["a"]);
+    let mut freeze = |author, history| ring.run(author, file(""), Op::Freeze(history));
+    assert_eq!(freeze(GUEST, removal::History::EraseFiles), DENIED);
+    assert_eq!(freeze(OWNER, removal::History::Erase), Outcome::Refused(Refusal::NotEmpty));
+    assert_eq!(freeze(OWNER, removal::History::EraseFiles), saved(0));
+    assert_eq!(freeze(OWNER, removal::History::Keep), Outcome::Refused(Refusal::NotEmpty));
+    assert_eq!(ring.live(&["a"]), [true]);
+}

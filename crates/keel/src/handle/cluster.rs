@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
-use keel_client::{Certified, Error as Cause, Identity, Recency};
+use keel_client::{Certified, Error as Cause, Identity, Readable, Recency};
 use keel_proof::{Committee, Condition, Directory, Ledger, PublicKey, Refusal, Right, SiteId, catalog};
 
 use super::Keel;
@@ -14,8 +13,6 @@ use crate::{Error, Project, Result};
 
 /// How long an overview waits for each answer, so that one ring that is down does not hold it up.
 const OVERVIEW_PATIENCE: Duration = Duration::from_secs(3);
-
-const LOOKUPS_AT_ONCE: usize = 1024;
 
 /// What [`Keel::found_project`] makes.
 #[derive(Clone, Copy, Debug)]
@@ -89,24 +86,9 @@ impl Keel {
         Ok(self.0.remembering(self.0.user.projects(self.0.recency)).await?)
     }
 
-    /// The projects in which the user has a right, and the errors of those that could not be asked. Only a project's ring
-    /// knows, so each is asked.
-    pub async fn readable(&self) -> Result<(Vec<catalog::Project>, Vec<(String, Error)>)> {
-        let ask = |project: catalog::Project| async move {
-            (self.0.user.right(project.id, self.0.recency).await, project)
-        };
-        let answers = stream::iter(self.records().await?).map(ask).buffered(LOOKUPS_AT_ONCE);
-        let mut readable = Vec::new();
-        let mut unknown = Vec::new();
-        for (right, project) in answers.collect::<Vec<_>>().await {
-            match right {
-                Ok(Some(_)) => readable.push(project),
-                // A project that has taken the name of the user's private one is not theirs.
-                Ok(None) | Err(Cause::Privacy(_)) => {}
-                Err(error) => unknown.push((project.name, error.into())),
-            }
-        }
-        Ok((readable, unknown))
+    /// The projects in which the user has a right.
+    pub async fn readable(&self) -> Result<Readable> {
+        Ok(self.0.remembering(Box::pin(self.0.user.readable(self.0.recency))).await?)
     }
 
     /// As [`Self::records`], for an overview that must not wait for the catalog's quorum.

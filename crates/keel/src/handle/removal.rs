@@ -26,7 +26,9 @@ pub struct ProjectRemoval {
     history: History,
     /// The project, if it has been removed already and only keeps its history.
     closed: Option<ProjectId>,
-    /// What the project holds, if that is old versions which would be erased.
+    /// The project, if its live files are to be erased. It must still have just those that were counted.
+    counted: Option<ProjectId>,
+    /// What the project holds, if that is files or old versions which would be erased.
     pub erases: Option<Ledger>,
 }
 
@@ -50,26 +52,38 @@ impl Keel {
         Ok(closed)
     }
 
-    /// Plans to remove a project that the user owns, and that has no files.
+    /// Plans to remove a project that the user owns. It must have no files, unless those are to be erased.
     pub async fn plan_project_removal(&self, name: &str, history: History) -> Result<Choice<ProjectRemoval>> {
         self.0.recall()?;
         let user = &self.0.user;
         let is_by_id = LeftBehind::parse(name).is_some();
         let live = if is_by_id { None } else { user.client().look_up_project(name, Recency::Fresh).await? };
         let closed = if live.is_none() { self.closed_projects(name).await? } else { Vec::new() };
-        let mut plan =
-            ProjectRemoval { keel: self.clone(), name: name.into(), history, closed: None, erases: None };
+        let mut plan = ProjectRemoval {
+            keel: self.clone(),
+            name: name.into(),
+            history,
+            closed: None,
+            counted: None,
+            erases: None,
+        };
         match &closed[..] {
             [_] if !is_by_id && user.meant_among(&closed).is_empty() => {
                 return Ok(Choice::NoneIsSure(closed));
             }
-            [only] if history == History::Erase || only.ledger.old_versions == 0 => {
+            [only] if history.is_erased() || only.ledger.old_versions == 0 => {
                 plan.closed = Some(only.project.id);
                 plan.erases = Some(only.ledger);
             }
             [_] => return Err(has_history(name)),
             [_, ..] => return Ok(Choice::Several(closed)),
             [] if is_by_id => return Err(Error::not_found(format!("no removed project of yours is {name}"))),
+            [] if history == History::EraseFiles => {
+                let project = live.ok_or_else(|| Cause::no_project(name))?;
+                plan.erases = Some(user.ledger(project.id, Recency::Fresh).await?.value);
+                plan.counted = Some(project.id);
+                return Ok(Choice::Made(plan));
+            }
             [] => {
                 // Whatever stands in the way of reading the ledger is reported by the removal.
                 if let Some(project) = live.filter(|_| history == History::Erase) {
@@ -143,7 +157,7 @@ impl ProjectRemoval {
         let remove = async {
             let removed = match self.closed {
                 Some(project) => user.erase_closed(project).await,
-                None => user.remove_project(&self.name, self.history).await,
+                None => user.remove_project_if(&self.name, self.history, self.require_as_counted()).await,
             };
             match removed {
                 Err(Cause::Refused(Refusal::HasHistory)) => Err(has_history(&self.name)),
@@ -151,6 +165,19 @@ impl ProjectRemoval {
             }
         };
         self.keel.0.updating(Box::pin(remove)).await
+    }
+
+    /// It runs while every ring is frozen.
+    async fn require_as_counted(&self) -> std::result::Result<(), Cause> {
+        let (Some(project), Some(counted)) = (self.counted, &self.erases) else { return Ok(()) };
+        let user = &self.keel.0.user;
+        let now = user.ledger(project, Recency::Fresh).await?.value;
+        let is_the_same = user.client().known_project(&self.name).is_some_and(|it| it.id == project);
+        if is_the_same && (now.files, now.live_bytes) == (counted.files, counted.live_bytes) {
+            Ok(())
+        } else {
+            Err(Cause::Refused(Refusal::Cancelled))
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Error as Cause, Kind, Pick, Recency, is_lease};
+use keel_client::{Error as Cause, Kind, Lister, Pick, Recency, is_lease};
 use keel_proof::limits::PATH_BYTES;
 use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
 
@@ -107,7 +107,8 @@ impl Moving {
                 ends.source.address(&file.path)
             )));
         }
-        let lookups = stream::iter(pairs).map(|(file, to)| ends.look_at_destination(file, to));
+        let is_new = pairs.len() > LOOKUPS_AT_ONCE && ends.is_destination_new().await;
+        let lookups = stream::iter(pairs).map(|(file, to)| ends.look_at_destination(file, to, is_new));
         let mut items: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
         markers
             .extend(items.extract_if(.., |item| matches!(item.meets, Meets::KeptFolder)).map(|it| it.file));
@@ -236,11 +237,27 @@ impl Ends {
         Ok(pairs)
     }
 
-    async fn look_at_destination(&self, file: Live, to: String) -> Result<Item> {
+    /// Whether one listing shows that no path in the destination folder has a version, not even a delete.
+    async fn is_destination_new(&self) -> bool {
+        let folder = Key::new(self.destination.id(), folder_prefix(&self.to));
+        let mut lister = Lister::new(&self.destination.keel.reader, folder, "", Recency::Fresh);
+        lister.deleted = true;
+        loop {
+            match lister.next_of(1).await {
+                Ok(Some(items)) if items.is_empty() => {}
+                last => return matches!(last, Ok(None)),
+            }
+        }
+    }
+
+    async fn look_at_destination(&self, file: Live, to: String, is_new: bool) -> Result<Item> {
         if to.len() > PATH_BYTES {
             let from = self.source.address(&file.path);
             let why = format!("the new path of {from} would have over 1024 bytes, so nothing was moved");
             return Err(Error::usage(why));
+        }
+        if is_new {
+            return Ok(Item { file, to, replaces: VersionNumber(0), meets: Meets::Nothing });
         }
         let key = Key::new(self.destination.id(), &to);
         let latest = self.destination.keel.reader.stat(&key, Pick::Latest, Recency::Fresh).await;

@@ -2,13 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use keel_client::{Error as Cause, Pick};
-use keel_proof::{Condition, Listed, Outcome, Refusal, VersionNumber};
+use keel_client::{Certified, Error as Cause, Pick};
+use keel_proof::{Condition, Deletion, Listed, Outcome, Refusal, VersionNumber};
 
 use super::needs::{Intent, Need};
-use super::report::{Action, Report, Step};
+use super::report::{Action, Failure, Report, Step};
 use crate::error::About;
+use crate::raw::run_jobs;
 use crate::{Error, Project, Result, Saved, Scan, Shown};
+
+/// What each file of a run counts as in [`run_jobs`], which then has up to 32 full runs under way.
+const PACED_BYTES: u64 = 4096;
 
 /// What [`Project::plan_removal`] removes.
 #[derive(Clone, Debug)]
@@ -136,17 +140,88 @@ impl Removing {
     }
 
     pub async fn run(self, project: &Project, count_one: &impl Fn()) -> Report {
-        let mut items = Vec::new();
-        for (_, more) in self.groups {
-            items.extend(more);
-        }
         let mut report = Report::default();
-        report.run(items, Item::step, |item| item.apply(project), count_one).await;
+        let mut alone = Vec::new();
+        let mut runs = Vec::new();
+        for (folder, items) in self.groups {
+            if folder.is_some() {
+                runs.extend(in_runs(project, items));
+            } else {
+                alone.extend(items);
+            }
+        }
+        alone.extend(runs.extract_if(.., |run| run.len() == 1).flatten());
+        alone.extend(delete_runs(project, runs, &mut report, count_one).await);
+        report.run(alone, Item::step, |item| item.apply(project), count_one).await;
         report
     }
 }
 
+/// Cuts a folder's files into runs that each fit in a request.
+fn in_runs(project: &Project, items: Vec<Item>) -> Vec<Vec<Item>> {
+    let client = project.keel.user.client();
+    let mut runs = Vec::new();
+    let mut rest = items.into_iter();
+    while rest.len() > 0 {
+        let count = client.deletions_that_fit(project.id(), rest.as_slice().iter().map(|item| &*item.path));
+        runs.push(rest.by_ref().take(count.max(1)).collect());
+    }
+    runs
+}
+
+/// Returns the files of the runs that were refused. One changed file stops its whole run, so each is then tried alone.
+async fn delete_runs(
+    project: &Project,
+    runs: Vec<Vec<Item>>,
+    report: &mut Report,
+    count_one: &impl Fn(),
+) -> Vec<Item> {
+    let mut refused = Vec::new();
+    let mut runs = runs.into_iter();
+    let mut jobs = runs.by_ref().map(|run| {
+        let files = Vec::from_iter(run.iter().filter_map(Item::as_deletion));
+        let size = run.len() as u64 * PACED_BYTES;
+        (size, async move { (project.keel.user.delete_files(project.id(), files).await, run) })
+    });
+    run_jobs(&mut jobs, |(result, run)| match result {
+        Ok(Certified { value: Outcome::Saved(first), certificate, .. }) => {
+            let certificate = certificate.into_inner();
+            for item in run {
+                let version = item.as_deletion().and_then(|it| it.version.next_in(first.era()));
+                count_one();
+                report.add(
+                    item.step(),
+                    Ok(version.map(|version| Saved { version, certificate: certificate.clone() })),
+                );
+            }
+            None
+        }
+        Ok(_) => {
+            refused.extend(run);
+            None
+        }
+        Err(cause) => {
+            let class = cause.class();
+            let what = format!("deleting {}, with {} more", project.address(&run[0].path), run.len() - 1);
+            run.iter().for_each(|_| count_one());
+            let steps = run.iter().map(Item::step).collect();
+            report.failed.push(Failure { error: Error::from(cause).about(what), steps });
+            Some(class)
+        }
+    })
+    .await;
+    report.not_begun.extend(runs.flatten().map(|item| item.step()));
+    refused
+}
+
 impl Item {
+    fn as_deletion(&self) -> Option<Deletion> {
+        match self.fate {
+            Fate::Delete(Condition::Version(version)) => Some(Deletion { path: self.path.clone(), version }),
+            _ => None,
+        }
+    }
+
     fn step(&self) -> Step {
         match self.fate {
             Fate::Delete(_) => Step::new(&self.path, Action::Delete, self.size),

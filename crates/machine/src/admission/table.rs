@@ -121,7 +121,9 @@ fn to_consensus(message: &ToConsensus) -> Row {
         // A request that is merely too large is let in, so that its author is told why it is invalid.
         ToConsensus::Submit { update, .. } => match update.entry.signed.request.op.plain() {
             Op::Save { .. } | Op::Delete { .. } | Op::Stage(_) => from(Client, CHUNK).causes(A_SAVE),
-            Op::Call(_) | Op::Move(_) | Op::ClearName(_) => from(Client, CHUNK).causes(AN_OPERATION),
+            Op::Call(_) | Op::Move(_) | Op::DeleteFiles(_) | Op::ClearName(_) => {
+                from(Client, CHUNK).causes(AN_OPERATION)
+            }
             _ => from(Client, CHUNK).causes(AN_OPERATION).rationed(),
         },
         ToConsensus::Offer { .. }

@@ -20,6 +20,8 @@ const CALL_LABEL: &str = "call";
 /// The records under this prefix are those that amend a [`crate::Directory`].
 pub const LAYOUT: &str = "layout/";
 
+pub const RINGS: &str = "layout/rings/";
+
 pub const USERS: &str = "users/";
 
 pub const DEVICES: &str = "devices/";
@@ -338,7 +340,7 @@ pub fn decision_key(ring: RingId) -> Key {
 }
 
 pub fn ring_key(ring: RingId) -> Key {
-    key(format!("{LAYOUT}rings/{ring}"))
+    key(format!("{RINGS}{ring}"))
 }
 
 pub fn announcement_key(ring: RingId) -> Key {

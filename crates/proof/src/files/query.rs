@@ -145,6 +145,8 @@ pub enum Query {
         key: Key,
         from: PublicKey,
     },
+    /// The projects in which the reader has a right, from this key on. No proof answers it (rule Q11).
+    OwnProjects(Key),
 }
 
 /// The result of a [`Query`].
@@ -216,6 +218,11 @@ pub enum Found {
         grants: Vec<(PublicKey, Grant)>,
         next: Option<PublicKey>,
     },
+    /// All that any of f+1 members has named, each with a name that may be the project's. They have looked up to `next`.
+    OwnProjects {
+        projects: Vec<(ProjectId, Option<String>)>,
+        next: Key,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -265,6 +272,7 @@ impl Query {
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::IsConfirmed(key)
+            | Self::OwnProjects(key)
             | Self::Register { key, .. }
             | Self::Parts { key, .. } => Some(key.clone()),
             Self::List { prefix, from, .. }
@@ -315,6 +323,7 @@ impl Query {
             Self::Feed(query) => Some(query.prefix.project),
             Self::News { .. } => Some(ProjectId::CATALOG),
             Self::Outcome(_) | Self::Watermarks(_) | Self::IsConfirmed(_) | Self::Register { .. } => None,
+            Self::OwnProjects(_) => None,
         }
     }
 
@@ -368,6 +377,7 @@ impl Query {
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::IsConfirmed(key)
+            | Self::OwnProjects(key)
             | Self::Register { key, .. }
             | Self::Parts { key, .. } => range.contains(key),
             Self::List { prefix, from, .. }

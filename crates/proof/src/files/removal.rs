@@ -1,7 +1,7 @@
 //! What the catalog and a project's rings show each other while the project is being removed.
 //!
-//! A removal is a two-phase commit. Each ring *freezes* its part of the project, which is its promise to stay
-//! empty. The catalog then commits on proof of every freeze, or cancels, and the rings import that decision.
+//! A removal is a two-phase commit. Each ring *freezes* its part of the project, which is its promise to take
+//! no more files. The catalog then commits on proof of every freeze, or cancels, and the rings import that decision.
 //!
 //! A commit erases the project, or *closes* it. A closed project has lost its name, and answers nobody. It keeps its
 //! rights and its versions, which expire as before, until an owner restores it or erases it.
@@ -37,6 +37,14 @@ pub enum History {
     Erase,
     /// They stay for as long as the project's limits keep them, and the project is closed.
     Keep,
+    /// They are erased, and the live files too. With any other choice there must be none of those.
+    EraseFiles,
+}
+
+impl History {
+    pub fn is_erased(self) -> bool {
+        matches!(self, Self::Erase | Self::EraseFiles)
+    }
 }
 
 /// What a ring remembers of the last time that it closed a project.

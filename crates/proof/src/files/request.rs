@@ -33,8 +33,8 @@ use crate::{
     Verified, Verifier, VersionNumber,
 };
 use crate::{
-    Blob, ClusterId, Epoch, Hash, Invalid, Key, Metadata, Move, OfferedKey, Order, PublicKey, Receipt,
-    RequestId, Ruleset, SecretKey,
+    Blob, ClusterId, Deletion, Epoch, Hash, Invalid, Key, Metadata, Move, OfferedKey, Order, PublicKey,
+    Receipt, RequestId, Ruleset, SecretKey,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -97,7 +97,7 @@ pub enum Op {
     Configure(Vec<Setting>),
     /// An owner removes one old version of the file.
     Erase(VersionNumber),
-    /// An owner freezes this ring's part of a project that has no live files, so that it can be removed.
+    /// An owner freezes this ring's part of a project, so that it can be removed.
     Freeze(History),
     /// A member asks, under its identity key, for the split that the administrators have ordered.
     Split(Box<ProvenOrder>),
@@ -225,6 +225,8 @@ pub enum Op {
     EndPerson(PublicKey),
     /// An owner gives or takes away a grant, in the project's first ring (rule W28).
     Grant(Box<GrantChange>),
+    /// Deletes all of these files, or none (rule X11).
+    DeleteFiles(Vec<Deletion>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -428,6 +430,7 @@ impl Op {
             Self::AddDevice(_) | Self::EndDevice(_) | Self::EndPerson(_) | Self::Grant(_) => {
                 Ruleset::FOURTH..=Ruleset::NEWEST
             }
+            Self::DeleteFiles(_) | Self::Freeze(History::EraseFiles) => Ruleset::FOURTH..=Ruleset::NEWEST,
             _ => Ruleset::FIRST..=Ruleset::NEWEST,
         }
     }
@@ -514,6 +517,9 @@ impl Request {
         }
         if let Op::Move(moves) = self.op.plain() {
             Move::check_shape(moves, &self.key.path)?;
+        }
+        if let Op::DeleteFiles(files) = &self.op {
+            Deletion::check_shape(files, &self.key.path)?;
         }
         if let Op::TakeSnapshot(take) = &self.op {
             snapshot::check_name(&take.name)?;

@@ -56,6 +56,7 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Keyring { key, from } => keyring::page(map, key.project, *from),
         Query::Watermarks(key) => propagation::watermarks(map, key.project).map(Found::Watermarks),
         Query::Register { part, from, .. } => super::register::page(map, *part, from),
+        Query::OwnProjects(_) => Err(MissingNode(crate::Hash::default())),
         Query::News { after } => propagation::news(map, *after),
         Query::NextChange { project, after } => propagation::next_change(map, *project, *after),
         Query::Transfers(key, limit) => {

@@ -34,6 +34,7 @@ pub enum LookedUp {
     Denied(Answer),
     /// The proof that her right is suspended.
     Unconfirmed(Answer),
+    OwnProjects(Answer, keel_proof::state::OwnProjects),
     Found {
         proved: Proved,
         user: Option<KnownUser>,
@@ -58,6 +59,10 @@ pub fn look_up(
     chunk: impl FnOnce(&ChunkId) -> Option<Blob>,
 ) -> Result<LookedUp, MissingNode> {
     let (Read { epoch, query, floor, .. }, key) = (read, read.delegation.user);
+    if let Query::OwnProjects(from) = query {
+        let own = newest.state.own_projects(&newest.certificate.header.range, from, &key)?;
+        return Ok(LookedUp::OwnProjects(without_a_lookup(newest, *epoch, &floor.marks)?, own));
+    }
     let project = query.guarded_project(&key, directory);
     if let Some(project) = project
         && let Some(answer) = denial(newest, *epoch, &floor.marks, project, &key)?

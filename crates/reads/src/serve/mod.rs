@@ -108,6 +108,10 @@ impl Reads {
         if let Err(why) = check_delegation(ctx, link, &read.delegation).and_then(|()| check_size(&read)) {
             return ctx.decline(link, read.tag, Declined::Invalid(header.epoch, why.to_string()));
         }
+        // Only a member's word counts (rule Q11).
+        if matches!(read.query, Query::OwnProjects(_)) && ctx.topology.role != keel_proof::Role::Primary {
+            return ctx.decline(link, read.tag, Declined::Behind(None));
+        }
         let mut reader = Reader { link, read, place: None, fetches: 0, trail: None };
         let fresh = reader.read.nonce.is_some();
         // The floor may be in the other half of a split, so a read that belongs there is redirected at once.
@@ -328,6 +332,9 @@ impl Reads {
         let (mut proved, user, bytes) = match looked_up {
             LookedUp::Denied(answer) => return ctx.answer(to, Reply::Denied { answer, freshness }),
             LookedUp::Unconfirmed(answer) => return ctx.answer(to, Reply::Unconfirmed { answer, freshness }),
+            LookedUp::OwnProjects(answer, own) => {
+                return ctx.answer(to, Reply::OwnProjects { answer, freshness, own });
+            }
             LookedUp::Found { proved, user, bytes } => (proved, user, bytes),
         };
         if let Proved::Whole(_, attested) = &mut proved {

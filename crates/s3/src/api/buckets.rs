@@ -1,7 +1,7 @@
 //! Operations on whole buckets.
 
-use futures_util::{StreamExt, stream};
-use keel_client::{Error, Pick, Recency};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::{Error, Pick, Readable, Recency};
 use keel_proof::catalog::{self, Project};
 use keel_proof::removal::History;
 use keel_proof::{Invalid, Key, Right, Setting, Versioning};
@@ -18,44 +18,37 @@ const LOOKUPS_AT_ONCE: usize = 256;
 const RESERVED_STARTS: [&str; 3] = ["xn--", "sthree-", "amzn-s3-demo-"];
 const RESERVED_ENDS: [&str; 5] = ["-s3alias", "--ol-s3", ".mrap", "--x-s3", "--table-s3"];
 
-/// Lists the projects that this user may read. Only a project's ring knows its rights, so each ring is asked.
+/// Lists the projects that this user may read.
 pub async fn list_buckets(
     account: &Account,
     request: S3Request<ListBucketsInput>,
 ) -> Reply<ListBucketsOutput> {
     let ListBucketsInput { prefix, continuation_token, max_buckets, bucket_region } = request.input;
-    let mut projects = account.user.projects(account.recency).await?;
-    projects.retain(|project| project.name.starts_with(prefix.as_deref().unwrap_or_default()));
-    projects.retain(|project| continuation_token.as_ref().is_none_or(|after| project.name > *after));
-    projects.retain(|project| bucket_region.is_none() || bucket_region == home_of(account, project));
-    let most = max_buckets.map_or(usize::MAX, |most| most.max(1) as usize);
-
-    let mut described =
-        stream::iter(projects).map(|project| describe(account, project)).buffered(LOOKUPS_AT_ONCE);
-    let (mut buckets, mut continuation_token) = (Vec::<Bucket>::new(), None);
-    while let Some(bucket) = described.next().await {
-        let Some(bucket) = bucket? else { continue };
-        if buckets.len() == most {
-            continuation_token = buckets.last().and_then(|last| last.name.clone());
-            break;
-        }
-        buckets.push(bucket);
+    let Readable { mut projects, unknown, .. } = Box::pin(account.user.readable(account.recency)).await?;
+    let is_asked_for = |project: &Project| {
+        project.name.starts_with(prefix.as_deref().unwrap_or_default())
+            && continuation_token.as_ref().is_none_or(|after| project.name > *after)
+            && (bucket_region.is_none() || bucket_region == home_of(account, project))
+    };
+    if let Some((_, error)) = unknown.into_iter().find(|(project, _)| is_asked_for(project)) {
+        return Err(error.into());
     }
+    projects.retain(is_asked_for);
+    let most = max_buckets.map_or(usize::MAX, |most| most.max(1) as usize);
+    let continuation_token = projects.get(most).map(|_| projects[most - 1].name.clone());
+    projects.truncate(most);
+
+    let described = stream::iter(projects).map(|project| describe(account, project));
+    let buckets = described.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
     let owner = render::owner(account.user.key());
     Ok(S3Response::new(ListBucketsOutput { buckets: Some(buckets), continuation_token, owner, prefix }))
 }
 
-async fn describe(account: &Account, project: Project) -> Result<Option<Bucket>> {
-    match account.user.right(project.id, account.recency).await {
-        // A project that has taken the name of the user's private project is skipped, so that the rest can still
-        // be listed.
-        Ok(None) | Err(Error::Privacy(_)) => return Ok(None),
-        right => right?,
-    };
-    let record =
-        account.user.stat(&catalog::project_key(&project.name), Pick::Latest, account.recency).await?;
+async fn describe(account: &Account, project: Project) -> Result<Bucket> {
+    let key = catalog::project_key(&project.name);
+    let record = account.user.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?;
     let creation_date = record.as_ref().and_then(|record| render::time(record.time));
-    Ok(Some(Bucket { bucket_region: home_of(account, &project), name: Some(project.name), creation_date }))
+    Ok(Bucket { bucket_region: home_of(account, &project), name: Some(project.name), creation_date })
 }
 
 /// A bucket's location is the name of its project's home site.

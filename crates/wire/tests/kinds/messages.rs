@@ -252,6 +252,14 @@ fn replies(pins: &mut Pins) {
         Reply::Unconfirmed { answer: answer(), freshness: freshness() },
         Reply::LeaderReplaced,
         Reply::Carried(carried_vote()),
+        Reply::OwnProjects {
+            answer: answer(),
+            freshness: freshness(),
+            own: keel_proof::state::OwnProjects {
+                projects: vec![(PROJECT, Some("name".into()))],
+                next: Some(PROJECT),
+            },
+        },
     ]);
     pins.variants([
         Declined::Busy,

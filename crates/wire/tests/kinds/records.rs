@@ -151,6 +151,7 @@ fn requests(pins: &mut Pins) {
             right: Some(Right::Add),
             until: Some(TIME),
         })),
+        Op::DeleteFiles(vec![Deletion { path: "path".into(), version: VersionNumber(3) }]),
     ]);
     pins.variants([Guard::Path("path".into(), Condition::Absent), Guard::NothingBelow("path".into())]);
     pins.variants([Names::Any, Names::Tree, Names::Cleared(Stamp(1))]);
@@ -165,7 +166,7 @@ fn requests(pins: &mut Pins) {
         News::DeviceEnded { person: USER, key: USER },
     ]);
     pins.structure(Watermark { number: 1, differs: true });
-    pins.variants([History::MustBeEmpty, History::Erase, History::Keep]);
+    pins.variants([History::MustBeEmpty, History::Erase, History::Keep, History::EraseFiles]);
     pins.structure(Closure { attempt: 1, owners: Some(2) });
     pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed, Progress::Closed]);
     pins.variants([
@@ -233,6 +234,7 @@ fn requests(pins: &mut Pins) {
         Query::IsConfirmed(key()),
         Query::IsSuspended(PROJECT, USER),
         Query::Grants { key: Key::new(PROJECT, "path"), from: USER },
+        Query::OwnProjects(key()),
     ]);
     pins.structure(keel_proof::state::Loss {
         era: keel_proof::Era(3),

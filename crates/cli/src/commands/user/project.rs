@@ -153,11 +153,17 @@ async fn create(user_ctx: &UserCtx, args: &Create) -> Result<()> {
 
 /// Lists the projects in which this user has a right.
 pub async fn list_readable(user_ctx: &UserCtx) -> Result<()> {
-    let (readable, mut unknown) = user_ctx.keel.readable().await?;
-    list(user_ctx, readable).await?;
+    let keel::Readable { projects, mut unknown, stopped } = user_ctx.keel.readable().await?;
+    list(user_ctx, projects).await?;
+    for (ring, age) in stopped {
+        let age = age.as_secs();
+        let text =
+            format!("ring {ring} is down, so its projects are as they were {} ago", super::show::age(age));
+        super::folder::tell(user_ctx, &text, json!({ "ring": ring.to_string(), "age_seconds": age }));
+    }
     let count = unknown.len();
-    let Some((name, error)) = unknown.pop() else { return Ok(()) };
-    Err(error).context(format!(
+    let Some((Project { name, .. }, error)) = unknown.pop() else { return Ok(()) };
+    Err(keel::Error::from(error)).context(format!(
         "the list may lack {count} projects, such as {name}; `keel project ls` lists them all"
     ))
 }

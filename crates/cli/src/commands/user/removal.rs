@@ -14,14 +14,15 @@ use super::exit::{note, usage};
 use super::show::{self, Line};
 use super::user_ctx::UserCtx;
 
-/// Remove a project that you own, once it has no files. This cannot be undone.
+/// Remove a project that you own. This cannot be undone.
 #[derive(clap::Args)]
 #[command(
     after_help = "The project is either removed or left whole, even if this command is killed. A save that \
 comes before the decision cancels the removal.
 
-Example:
-  keel rm -r keel://scratch && keel project rm --erase-history scratch"
+Examples:
+  keel project rm scratch                  if it has no files, and keeps no old versions
+  keel project rm --erase-files scratch"
 )]
 pub struct Remove {
     #[arg(value_parser = project_name)]
@@ -30,6 +31,9 @@ pub struct Remove {
     /// has removed.
     #[arg(long)]
     erase_history: bool,
+    /// Remove it even if it has files. They are erased, with all old versions. A script needs --yes.
+    #[arg(long)]
+    erase_files: bool,
     #[command(flatten)]
     consent: Consent,
 }
@@ -56,18 +60,34 @@ pub struct Restore {
     new_name: Option<String>,
 }
 
-pub async fn remove(user_ctx: &UserCtx, Remove { name, erase_history, consent }: &Remove) -> Result<()> {
-    let history = if *erase_history { History::Erase } else { History::MustBeEmpty };
+impl Remove {
+    fn history(&self) -> History {
+        if self.erase_files {
+            History::EraseFiles
+        } else if self.erase_history {
+            History::Erase
+        } else {
+            History::MustBeEmpty
+        }
+    }
+}
+
+pub async fn remove(user_ctx: &UserCtx, args: &Remove) -> Result<()> {
+    let Remove { name, consent, .. } = args;
+    let history = args.history();
     let removal = chosen(user_ctx, name, user_ctx.keel.plan_project_removal(name, history).await?).await?;
     if let Some(ledger) = &removal.erases {
-        consent.ask(
-            user_ctx,
-            &format!("this erases for good, from {name}: {}", kept(ledger)),
-            Script::IsTold,
-        )?;
+        let (what, script) = match ledger.files {
+            0 => (kept(ledger), Script::IsTold),
+            files => {
+                let live = show::amount(files, "file", ledger.live_bytes);
+                (format!("{live}, and {}", kept(ledger)), Script::IsRefused)
+            }
+        };
+        consent.ask(user_ctx, &format!("this erases for good, from {name}: {what}"), script)?;
     }
     removal.run().await?;
-    if *erase_history && removal.is_of_a_live_project() && !user_ctx.json {
+    if history.is_erased() && removal.is_of_a_live_project() && !user_ctx.json {
         let mut others = user_ctx.keel.closed_projects(name).await.unwrap_or_default();
         others.retain(|it| it.ledger.old_versions > 0);
         if !others.is_empty() {

@@ -138,7 +138,7 @@ impl<Q: Question> Task for HedgedRequest<Q> {
     }
 
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
-        let is_denial = matches!(reply, Reply::Denied { .. });
+        let is_denial = matches!(reply, Reply::Denied { .. } | Reply::OwnProjects { .. });
         let server_error = match self.question.judge(ctx, from, reply) {
             Ok(result) => {
                 for denier in self.deniers.iter().filter(|_| !is_denial) {

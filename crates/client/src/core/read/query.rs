@@ -10,7 +10,7 @@ use keel_proof::ProjectId;
 use keel_proof::content::{Piece, Slice};
 use keel_proof::limits::{LEAP, OUTCOME_RETENTION};
 use keel_proof::map::Node;
-use keel_proof::state::{MOST_MARKS, Past};
+use keel_proof::state::{MOST_MARKS, OwnProjects, Past};
 use keel_proof::{Answer, Blob, Certificate, Epoch, Found, Freshness, Hash, Invalid, Key, PublicKey, Query};
 use keel_proof::{Era, Header, Height, Proof, RingId, ServerId, Time, Verified, Version};
 use keel_wire::Message;
@@ -110,6 +110,7 @@ impl Read {
         };
         let unpushed = &mut ctx.cluster_view.ring(ring).unpushed;
         let is_for_member = nonce.is_some()
+            || matches!(query, Query::OwnProjects(_))
             || highest
                 .as_ref()
                 .is_some_and(|it| unpushed.contains(ctx.now.instant, (it.era, it.mark.height)));
@@ -231,6 +232,37 @@ impl Read {
         if result.is_none() && self.query.guarded_project(&user, ctx.cluster_view.directory()).is_none() {
             return Err(ServerError::Declined(Declined::Behind(None)));
         }
+        let believed = self.count_word(ctx, server, (answer, freshness), OwnProjects::default())?;
+        Ok(believed.and_then(|evidence| match result {
+            Some(found) => Ok(Done::Read(evidence.with(Reading { found, bytes: None }))),
+            None => Err(Error::Denied),
+        }))
+    }
+
+    /// Counts one server's list of the user's projects. It ends the read only by rule Q11.
+    fn count_own_projects(
+        &mut self,
+        ctx: &mut Ctx,
+        server: ServerId,
+        header: (Answer, Option<Freshness>),
+        own: OwnProjects,
+    ) -> Result<Result<Done, Error>, ServerError> {
+        if !matches!(&self.query, Query::OwnProjects(from) if own.is_well_formed(from)) {
+            return Err(Invalid::Malformed("it lists projects that were not asked for").into());
+        }
+        let believed = self.count_word(ctx, server, header, own)?;
+        let found = self.denials.own_projects(ctx.cluster_view.committee(self.ring));
+        Ok(believed.map(|evidence| Done::Read(evidence.with(Reading { found, bytes: None }))))
+    }
+
+    /// Notes what a server says without a proof. Once f+1 members have spoken, it gives the header that they have reached.
+    fn count_word(
+        &mut self,
+        ctx: &mut Ctx,
+        server: ServerId,
+        (answer, freshness): (Answer, Option<Freshness>),
+        own: OwnProjects,
+    ) -> Result<Result<Certified<()>, Error>, ServerError> {
         let (certificate, is_fresh) = self.verify_header(ctx, &answer, freshness)?;
         self.check_range(ctx, &certificate.header)?;
         let past = Past::new(&certificate.header, &answer.proof.0)?;
@@ -239,15 +271,12 @@ impl Read {
         }
         let age = age_of(ctx, &certificate.header, is_fresh);
         let evidence = Certified { value: (), certificate, proof: Proof::default(), age, server };
-        self.denials.note(Denial { evidence, past });
+        self.denials.note(Denial { evidence, past, own });
 
         let believed = self.denials.believed(ctx.cluster_view.committee(self.ring));
-        let Denial { evidence, past } = believed.ok_or(ServerError::Denied)?;
+        let Denial { evidence, past, .. } = believed.ok_or(ServerError::Denied)?;
         self.session.saw(&evidence.certificate, past);
-        Ok(match result {
-            Some(found) => Ok(Done::Read(evidence.clone().with(Reading { found, bytes: None }))),
-            None => Err(Error::Denied),
-        })
+        Ok(Ok(evidence.clone()))
     }
 
     /// Rule W24. The user is a member, so she is shown a proof, and one server's answer ends the read.
@@ -453,6 +482,9 @@ impl Question for Read {
                 self.finish(ctx, answer, slice)
             }
             Reply::Denied { answer, freshness } => self.count_denial(ctx, from, answer, freshness),
+            Reply::OwnProjects { answer, freshness, own } => {
+                self.count_own_projects(ctx, from, (answer, freshness), own)
+            }
             Reply::Unconfirmed { answer, freshness } => self.check_suspension(ctx, answer, freshness),
             // A header that is later than the floor, and yet lower, suggests that the ring has been put back.
             Reply::Declined(behind @ Declined::Behind(Some(stamp)))

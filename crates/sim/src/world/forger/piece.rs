@@ -196,6 +196,7 @@ kinds! {
         Vote { view, header, batch_signature, proof },
         Denied { answer, freshness },
         Unconfirmed { answer, freshness },
+        OwnProjects { answer, freshness, own },
         Slice(slice),
         HeldChunks { held, lacking },
         Receipt(receipt),
@@ -241,7 +242,7 @@ structures! {
 }
 
 wholes! {
-    Pace, Share, Wanted,
+    Pace, Share, Wanted, keel_proof::state::OwnProjects,
     bool, u8, u16, u32, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
     Height, Holdings, Order, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
     Errand, keel_wire::Inline, keel_proof::LayoutProof, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,

@@ -1,0 +1,47 @@
+# A user's own projects
+
+**Decided:** each ring's members name the user's projects, with no proof, and she takes all that any of f+1 name (rule Q11). Only those are then looked up and proved.
+**Status:** holds. It does not end [NR8](bugs/NR8.md). **Code:** `client/src/handle/readable.rs`, `proof/src/state/own_projects.rs`.
+
+**The problem.** `keel ls` and S3's `ListBuckets` listed the whole catalog, and asked for the user's right in each project. That was 30 MB among 4,000 projects, and failed if any project's ring was down.
+A cure must let no liar hide a project, must follow groups and devices, and must show a stranger no member's key (rule Q9).
+
+## The options
+
+All but the last were weighed by reasoning alone.
+
+| option | why not |
+|---|---|
+| An index from keys to projects in each ring, with a proof | The proof of a range shows its neighbours. Hashing the keys does not help, since the catalog lists every user's. |
+| That index under random names | It proves what she has in a ring. It cannot prove that she has nothing in one, which is the usual case. |
+| That index under a verifiable random function, as in key directories | This would end NR8, since one secondary could prove an absence. The ring needs a secret that all its servers share and no user knows, and execution has no source of one. It also needs a new kind of proof, and a chore that indexes all old rights. |
+| An index in the catalog | One read would do, whichever rings are down. But sharing must work while the catalog has no quorum, so the index would lag, and a list would lack a project with no error. |
+| **The word of f+1 members** | Chosen. It changes no state, so it works under every ruleset, and it uses the one function that decides a right. |
+
+## What liars can do
+
+A liar can add projects and names, and can end each page early. Added ones fail their proof. A name that the catalog does not confirm makes the client list the catalog, and so do 64 pages of one founded ring.
+So at worst a list costs what it did, and 64 pages more. A server looks at 1,024 projects for one answer, so that a stranger's request is no more work than a page of files.
+
+## A ring that is down
+
+No design can know that a silent ring has not just shared a project, unless sharing needs the catalog. So after the usual wait, the client takes f+1 members' last state, and `keel ls` says how old it is. S3 has nowhere to say that.
+A ring that has only just lost its quorum has 2f members left, which is enough. With fewer than f+1, its projects are asked about one by one, and the list fails if it has any.
+
+## Figures
+
+These are the bytes that `keel ls` received, for a user with one project, in a cluster of four servers and four rings for projects.
+
+| projects | `keel ls` | listing the catalog, which the old way began with |
+|---|---|---|
+| 1 | 19 kB | 11 kB |
+| 301 | 29 kB | 95 kB |
+
+The old way took 6.6 MB among 1,000. **The row of 10,000 has no figure:** a busy machine did not create them within 330 s. It adds one answer from f+1 members for each 1,024 projects, and for each ring.
+
+## Next
+
+- The web site still pages through all projects, since it shows those that are not shared too.
+- The rings that split from one are asked in turn. With dozens, ask those that the client knows side by side.
+- A ring that is down costs each list the whole wait of a read, 10 s.
+- For NR8, the members could make the ring's secret when it is founded, and hand it to followers beside the state.
