@@ -263,22 +263,25 @@ fn a_replay_that_falls_ever_further_behind_is_given_up() {
     }
 }
 
-/// SE1. One read has left it the root, so that its stored state looks like a keeper's.
+/// SE1. One read has left it the root, so that its stored state looks like a filled one.
 #[test]
 fn a_follower_that_restarts_as_keeper_fetches_what_its_stored_state_lacked() {
-    let mut world = with_files_and(4);
-    let [first, second, ..] = world.ranked(HOME)[..] else { unreachable!() };
-    assert_eq!(world.cat(second, "file 7"), b"7");
+    let mut world = with_files_and(1);
+    let keeper = world.ranked(HOME)[0];
+    hold_back_fills(&mut world);
+    world.wipe(keeper);
+    world.run(ms(300));
+    assert_eq!(world.cat(keeper, "file 7"), b"7");
     let mut stored = world.ring.snapshot.clone().unwrap();
-    stored.state = state::State::stored(stored.state.root(), world.disks[&second].nodes(RING));
+    stored.state = state::State::stored(stored.state.root(), world.disks[&keeper].nodes(RING));
     assert!(stored.state.latest(&world.file("file 7")).is_ok());
 
-    world.silence(&[first, second]);
+    world.meddler = Box::new(move |_, to, _| (to != keeper).then_some(ms(0)));
     world.save("new", b"x");
     world.run(ms(20_000));
-    world.disks[&second].checkpoints.lock().unwrap().insert(RING, stored);
-    world.restart(second);
-    world.silence(&[first]);
+    world.disks[&keeper].checkpoints.lock().unwrap().insert(RING, stored);
+    world.restart(keeper);
+    world.silence(&[]);
     world.run(ms(10_000));
-    assert!(shown(&mut world, second).is_some() && has_stored_a_whole_map(&world, second));
+    assert!(shown(&mut world, keeper).is_some() && has_stored_a_whole_map(&world, keeper));
 }
