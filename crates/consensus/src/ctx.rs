@@ -171,9 +171,9 @@ impl Ctx<'_> {
     }
 
     /// Whether our loop is so full that our own work makes us late. Another leader's would be as full, so that is no reason
-    /// to lose the lead (rules L11 and L12).
+    /// to lose the lead (rules L11 and L12). A loop that is short of a core looks full too, and has no such excuse.
     pub fn is_overloaded(&self) -> bool {
-        self.tick.busy_percent >= 80
+        self.tick.busy_percent >= 80 && !self.tick.is_starved
     }
 
     /// The configured delay to another server, one way.

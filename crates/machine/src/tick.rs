@@ -29,10 +29,16 @@ const MOST_PATIENCE: u32 = 4;
 /// The load is measured over this long, and each measurement moves the average by a quarter.
 const PERIOD: Duration = Duration::from_millis(25);
 
+/// A loop is starved if it has waited for a core for this share of about the last [`STARVED_WITHIN`].
+const STARVED_SHARE: f64 = 0.05;
+const STARVED_WITHIN: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tick {
     /// The share of its time for which the loop is busy.
     pub busy_percent: u32,
+    /// Whether its host keeps it waiting for a core. Such waits count as busy too.
+    pub is_starved: bool,
 }
 
 /// A time that grows as the wait in a queue does. It is about `slope` when the loop is half full.
@@ -74,11 +80,21 @@ pub struct TickMeter {
     began: Instant,
     busy: Duration,
     average: f64,
+    waited: Duration,
+    starved_share: f64,
 }
 
 impl TickMeter {
     pub fn tick(&self) -> Tick {
-        Tick { busy_percent: ((self.average * 100.0) as u32).max(IDLE_PERCENT) }
+        Tick {
+            busy_percent: ((self.average * 100.0) as u32).max(IDLE_PERCENT),
+            is_starved: self.starved_share >= STARVED_SHARE,
+        }
+    }
+
+    /// Notes that this much of the busy time was spent without a core.
+    pub fn on_starved(&mut self, time: Duration) {
+        self.waited += time;
     }
 
     /// Counts some work that has just ended. Returns the tick if it has changed.
@@ -90,6 +106,9 @@ impl TickMeter {
             // A long rest counts in full. A long spell of work may have been a pause, and counts as one period.
             let periods = if share < self.average { passed.div_duration_f64(PERIOD) } else { 1.0 };
             self.average += (share - self.average) * (periods / 4.0).min(1.0);
+            let waited = std::mem::take(&mut self.waited).div_duration_f64(passed);
+            self.starved_share +=
+                (waited - self.starved_share) * passed.div_duration_f64(STARVED_WITHIN).min(1.0);
             self.began = now;
         }
         Some(self.tick()).filter(|tick| *tick != before)
@@ -117,6 +136,19 @@ mod tests {
         let loaded = settle(&mut meter, &mut now, Duration::ZERO);
         assert!((600..1000).contains(&loaded.as_micros()), "{loaded:?}");
         assert_eq!(settle(&mut meter, &mut now, Duration::from_millis(100)), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_full_loop_is_starved_only_while_it_waits_for_cores() {
+        let (mut meter, mut now) = (TickMeter::default(), Instant::default());
+        for (waited_percent, is_starved) in [(2, false), (20, true), (0, false)] {
+            for _ in 0..200 {
+                now = now + PERIOD;
+                meter.on_starved(PERIOD * waited_percent / 100);
+                meter.on_busy(now, PERIOD);
+            }
+            assert!(meter.tick().busy_percent > 90 && meter.tick().is_starved == is_starved);
+        }
     }
 
     #[test]

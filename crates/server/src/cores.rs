@@ -1,14 +1,39 @@
-//! Tells whether the cores that this thread may use are full.
+//! Tells whether the cores that this thread may use are full, and for how long it has had none.
 //!
 //! A thread's own wait for a core does not tell that. In a virtual machine it waits as long while a third of the time is idle.
 
 use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
 
 /// Cores that are idle for less of their time are full.
 const LEAST_IDLE: f64 = 0.2;
 
 /// Linux counts in hundredths of a second, so a shorter period would be coarse.
 const PERIOD: Duration = Duration::from_millis(500);
+
+/// Reading a thread's processor time takes a system call, so it is done once for this much work.
+const WORK_A_READING: Duration = Duration::from_millis(20);
+
+/// Compares the time that this thread's work takes with the processor time that it gets.
+#[derive(Default)]
+pub(crate) struct Starvation {
+    worked: Duration,
+    used: Duration,
+}
+
+impl Starvation {
+    /// Returns how much of the work that it has not yet reported on was spent without a core.
+    pub fn on_pass(&mut self, worked: Duration) -> Duration {
+        self.worked += worked;
+        if self.worked < WORK_A_READING {
+            return Duration::ZERO;
+        }
+        let used = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+        let last = std::mem::replace(self, Self { worked: Duration::ZERO, used });
+        last.worked.saturating_sub(used.saturating_sub(last.used))
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Cores {

@@ -14,7 +14,7 @@ use keel_net::Sockets;
 use crate::Error;
 use crate::allocator::recycle_on_this_thread;
 use crate::clock::Clock;
-use crate::cores::Cores;
+use crate::cores::{Cores, Starvation};
 use crate::driver::Driver;
 use keel_machine::inbound::pace::Pace;
 
@@ -47,6 +47,7 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
     let (mut pace, clock) = (Pace::new(driver.part), Clock::start());
     let (mut next_pass, mut busy) = (Instant::now(), Duration::ZERO);
     let (mut next_routine, mut cores) = (next_pass, Cores::default());
+    let mut starvation = Starvation::default();
     loop {
         while sockets.rest(next_pass) {
             let woke = Instant::now();
@@ -80,6 +81,7 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
         let (ended, of_clients) = (Instant::now(), sockets.take_time_of_clients() + run.of_clients);
         let worked = std::mem::take(&mut busy) + (ended - began);
         pace.keep_from_clients(worked.saturating_sub(of_clients));
+        pace.on_starved(starvation.on_pass(worked));
         if let Some(tick) = pace.on_pass(clock.instant(), worked, of_clients) {
             driver.handle(Input::Event(Event::Tick(tick)));
         }

@@ -40,7 +40,7 @@ fn a_member_votes_while_a_block_is_executed_and_does_not_fetch_that_block() {
 fn a_busy_loop_executes_a_block_itself_unless_that_is_far_heavier() {
     for (times, expected) in [(1, 0), (4, 1)] {
         let mut stage = Stage::new(3);
-        stage.handle(Input::Event(Event::Tick(Tick { busy_percent: 70 })));
+        stage.handle(Input::Event(Event::Tick(Tick { busy_percent: 70, is_starved: false })));
         let genesis = stage.peers.genesis.clone();
         let header = stage.block_of(&genesis, 0, vec![futile(); times * HEAVY_ENTRIES]);
         stage.propose(0, &header);

@@ -92,7 +92,7 @@ fn an_idle_member_wakes_ten_times_a_second() {
 fn a_leader_proposes_at_once_unless_its_loop_is_busy() {
     for (busy_percent, blocks) in [(0, 4), (90, 1)] {
         let (mut stage, gap) = (Stage::leading_users(), Duration::from_millis(10));
-        stage.handle(Input::Event(Event::Tick(Tick { busy_percent })));
+        stage.handle(Input::Event(Event::Tick(Tick { busy_percent, is_starved: false })));
         for _ in 0..4 {
             stage.run_in_steps(gap, gap);
             let entry = stage.peers.entry(0, stage.now.time, futile());

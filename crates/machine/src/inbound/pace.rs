@@ -68,6 +68,11 @@ impl Pace {
         }
     }
 
+    /// Notes that the loop spent this much of its work's time without a core.
+    pub fn on_starved(&mut self, time: Duration) {
+        self.meter.on_starved(time);
+    }
+
     /// Counts the loop's work since the last call, and the part of it that was for clients. Returns the tick if it has
     /// changed.
     pub fn on_pass(&mut self, now: Instant, busy: Duration, of_clients: Duration) -> Option<Tick> {

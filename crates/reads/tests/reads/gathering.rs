@@ -14,7 +14,7 @@ use crate::world::{HOME, World, between_mirrors, ms};
 fn busy(secondaries: u32) -> (World, ServerId) {
     let mut world = World::new(secondaries);
     world.run_busy(ms(500));
-    world.tell_all(world.ranked(HOME), &Event::Tick(Tick { busy_percent: 50 }));
+    world.tell_all(world.ranked(HOME), &Event::Tick(Tick { busy_percent: 50, is_starved: false }));
     let leaf = world.ranked(HOME)[usize::from(secondaries > 2)];
     world.heat(&[leaf]);
     (world, leaf)

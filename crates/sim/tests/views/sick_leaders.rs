@@ -7,7 +7,7 @@ use std::time::Duration;
 use keel_adversary::Attack;
 use keel_machine::RareEvent;
 use keel_proof::{Committee, Condition, ServerId, SiteId};
-use keel_sim::{Ask, Call, Capacity, Detail, Node, Shape, Sim, SiteLink};
+use keel_sim::{Ask, Call, Capacity, Detail, Node, Processors, Shape, Sim, SiteLink};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
 
@@ -43,7 +43,19 @@ impl Run {
     }
 
     fn on(seed: u64, links: Option<Capacity>) -> Self {
-        let sim = Sim::new(seed, Shape { links, ..Shape::tidewater("boston") }, Detail::Nothing);
+        Self::of(seed, Shape { links, ..Shape::tidewater("boston") })
+    }
+
+    /// The processors are so slow that the load keeps the leader's loop 90% busy.
+    fn at_peak(seed: u64) -> Self {
+        let processors = Some(Processors { slowdown: 200 });
+        let mut run = Self::of(seed, Shape { processors, ..Shape::tidewater("boston") });
+        run.load(ms(3000));
+        run
+    }
+
+    fn of(seed: u64, shape: Shape) -> Self {
+        let sim = Sim::new(seed, shape, Detail::Nothing);
         let mut run = Self { sim, freezes: Vec::new(), began: Duration::ZERO, leaders: Vec::new() };
         run.sim.run_for(ms(2500));
         run.load(ms(1000 + seed * 25));
@@ -168,6 +180,26 @@ fn when_all_are_noisy_nobody_moves() {
         run.load(ms(20_000));
         run.needless();
         assert_eq!(run.leaders, []);
+    }
+}
+
+#[test]
+fn a_leader_that_is_starved_at_its_peak_resigns() {
+    for (length, between) in [(40, 80), (80, 160), (150, 450)] {
+        let mut run = Run::at_peak(0);
+        run.freeze(HOME, length, between);
+        run.load(ms(5000));
+        assert_eq!(run.leaders.len(), 1, "frozen for {length} ms at a time");
+    }
+}
+
+#[test]
+fn when_all_are_starved_at_their_peak_nobody_moves() {
+    for (seed, (length, between)) in [(40, 80), (80, 160), (100, 900)].into_iter().enumerate() {
+        let mut run = Run::at_peak(seed as u64);
+        run.sim.shape.primaries().into_iter().for_each(|server| run.freeze(server, length, between));
+        run.load(ms(15_000));
+        assert_eq!(run.leaders, [], "frozen for {length} ms at a time");
     }
 }
 

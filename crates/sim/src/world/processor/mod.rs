@@ -50,6 +50,8 @@ pub struct PartThread {
     run: Option<Run>,
     /// Whether a run has begun, and its poll is yet to come.
     is_in_a_run: bool,
+    /// When the next step is due, if work waits. It comes later only if the server is paused.
+    next_step: Option<Instant>,
 }
 
 impl NetworkThreads {
@@ -87,7 +89,19 @@ impl PartThread {
     pub fn new(part: Part, is_on_the_loop: bool) -> Self {
         let (is_busy, must_poll, actions, time_spent, next_tick, own, run, is_in_a_run) = Default::default();
         let (queue, pace) = (Queue::new(QUEUE_BYTES), is_on_the_loop.then(|| Pace::new(part)));
-        Self { is_busy, must_poll, queue, actions, time_spent, pace, next_tick, own, run, is_in_a_run }
+        Self {
+            is_busy,
+            must_poll,
+            queue,
+            actions,
+            time_spent,
+            pace,
+            next_tick,
+            own,
+            run,
+            is_in_a_run,
+            next_step: None,
+        }
     }
 
     /// Handles one input, or polls. Returns how long that takes, or `None` if there is nothing to do.
@@ -98,9 +112,11 @@ impl PartThread {
         machine: &mut dyn Machine,
         admission: &mut Admission,
     ) -> Option<Duration> {
+        self.count_pause(now.instant);
         let next = self.next_input(now.instant);
         self.is_busy = self.is_in_a_run || next.is_some();
         if !self.is_busy {
+            self.next_step = Some(self.next_tick.max(now.instant)).filter(|_| self.awaits_tick());
             return None;
         }
         self.must_poll = next.is_some();
@@ -117,12 +133,24 @@ impl PartThread {
         }
         self.time_spent += time;
         let of_clients = time * u32::from(payer.is_some_and(|payer| matches!(payer.peer, Peer::Client(_))));
-        if let Some(tick) =
-            self.pace.as_mut().and_then(|pace| pace.on_pass(now.instant + time, time, of_clients))
-        {
+        self.count_work(now.instant + time, time, of_clients);
+        self.next_step = Some(now.instant + time);
+        Some(time)
+    }
+
+    /// As on the real loop, a wait for a core counts as work.
+    fn count_pause(&mut self, now: Instant) {
+        let paused = now.since(self.next_step.unwrap_or(now));
+        if let Some(pace) = self.pace.as_mut().filter(|_| !paused.is_zero()) {
+            pace.on_starved(paused);
+            self.count_work(now, paused, Duration::ZERO);
+        }
+    }
+
+    fn count_work(&mut self, ended: Instant, time: Duration, of_clients: Duration) {
+        if let Some(tick) = self.pace.as_mut().and_then(|pace| pace.on_pass(ended, time, of_clients)) {
             self.queue.tell(Input::Event(Event::Tick(tick)));
         }
-        Some(time)
     }
 
     /// A run has the server's own inputs, then messages, and then the own inputs that have come meanwhile.
