@@ -55,7 +55,7 @@ Naming the new leader would let a lying witness send the client to its accomplic
 ## What failed
 
 - **A full loop looks sick and silent.** On processors 100 and 200 times slower, two trials of overload then lost leaders. A loop that is 80% busy now neither counts stalls nor promises pulses.
-  ⚠ A wait for a core counts as busy. So a leader that is starved *and* at its peak may escape both rules, and that is the case of the separate machines. The driver should report its processor time, so that the two can be told apart.
+  That let a starved leader escape, as [below](#starved-at-its-peak).
 - **Pulses by weight** were sent for one large save. That shifted the simulator's random numbers, and `any_two_slow_relays_of_a_chain_are_gone_round` failed for relays 0 and 3. Pulses now go by count, and it passes. The weakness of the detours remains.
 - **The rash leader's seed 261** gave 411 ms against its bar of 400 on one base, and 304 on the next, with the same rules. Two changes of view cost the home's saves about 600 ms, as before.
 - A copy that was sent as best effort was marked as sent, so its later guarantee never reached the leader. An existing test caught that.
@@ -78,12 +78,32 @@ So an overload's end, or a dip in a noisy delay, spent an honest leader's grace.
 We left the larger grace out, since a liar would get it too and the other change ends the cause. With the new rules on, 90 seeds of the copy and 7 of the overload bring no complaint.
 A delay under 100 ms is not remembered, so a healthy ring's deadlines are as they were. The bound of 2 s keeps a long outage from excusing a censor for twice as long again.
 
+## Starved at its peak
+
+A wait for a core counts as busy, so a leader that was starved *and* at its peak looked overloaded, and escaped both rules. That is the case of the separate machines.
+The simulator hid it, since it counted no pause as work. It now does. The real loop compares its work's time with its thread's processor time, and has no excuse once it has lacked a core for 5% of 2 s.
+
+Simulated, one seed, for 15 s. The slow processors alone cost a p99 of 112 ms at 86% busy, and 321 at 92%. Each cell has the seconds until the leader goes, and the needless p99 in ms.
+
+| frozen, in ms | 86% busy: before | after | 92% busy: before | after |
+|---|---|---|---|---|
+| 40 in 120 | 9.5, 327 | 3.0, 227 | never, 621 | 2.3, 501 |
+| 80 in 240 | 7.0, 384 | 2.0, 276 | 8.0, 910 | 1.8, 506 |
+| 150 in 600 | 7.0, 387 | 1.5, 312 | never, 691 | 2.3, 636 |
+| 300 in 3,000 | 6.5, 429 | 6.5, 465 | never, 656 | 5.5, 594 |
+
+At 57% busy it changes nothing. When all seven are starved at that peak, nobody moves. The p99 still holds the seconds before the leader goes, and rare long freezes gain little.
+
+- Taking the waits off the busy share was not built. By arithmetic, a leader that loses a quarter of its time would still reach 80% before each freeze.
+- ⚠ The real loop's side has not been measured. A guest kernel that does not account for stolen time counts it as processor time, and there the leader still escapes.
+- Waits of under 20 ms each are no stalls, so a leader that is starved evenly still keeps its place.
+
 ## Next steps
 
 320 new seeds of the storms passed, from 7,000,000, before that change.
 
 1. Run `stress.py grey clean first --seeds 3` and the killed and attacked peaks on an idle machine. `stress.py` now draws its freezes from the seed.
-2. Tell starved from overloaded, as above.
+2. Run `stress.py overload` there too. Servers that share full cores are all starved, so they now count stalls and promise pulses. No leader should change.
 3. Two slow leaders: try sending a neglected save whole while the pool is small. The study's trial went from 491 to 207 ms so. Watch the narrow links.
 4. Reads: tell the reads part of `Health`, send `Crowded`, and have secondaries follow and fetch from another member. Not begun.
 5. Lost packets: not begun. [Votes twice](tcp-or-quic.md) once gained 25 ms at 1%. A busy connection at 5% is nearly always waiting for a packet, so two may gain little.
