@@ -53,9 +53,12 @@ fn a_witness_answers_a_request_that_is_decided_already() {
     let tip = stage.peers.build_of(&tip, 0, stage.now.time, vec![entry.clone()]);
     certify(&mut stage, &tip);
     stage.run_for(MOMENT);
-    stage.actions.clear();
-    stage.submit_as(entry, Intent::Forward);
     let is_answer =
         |action: &Action| matches!(action, Action::Send(_, Message::Reply(_, Reply::Answer { .. })));
-    assert!(stage.actions.iter().any(is_answer));
+    let witness = Intent::Witness { site: keel_proof::SiteId(0), leader: keel_proof::ServerId(0) };
+    for intent in [witness, Intent::Forward] {
+        stage.actions.clear();
+        stage.submit_as(entry.clone(), intent);
+        assert!(stage.actions.iter().any(is_answer), "{intent:?}");
+    }
 }
