@@ -135,7 +135,12 @@ impl Execution {
             },
             _ => return Ok(false),
         };
-        Ok(may_add(&request.key.path) && self.replaces_only_her_own(request, condition)?)
+        let is_allowed = may_add(&request.key.path) && self.replaces_only_her_own(request, condition)?;
+        if is_allowed {
+            // A file would hide another's folder of that name, and the reverse.
+            self.require_a_tree(request)?;
+        }
+        Ok(is_allowed)
     }
 
     fn replaces_only_her_own(&self, request: &Request, condition: Condition) -> Step<bool> {

@@ -57,6 +57,20 @@ impl Execution {
         }
     }
 
+    /// For whoever must keep to a tree, whatever her request says. Between rings that takes a request that says so.
+    pub(crate) fn require_a_tree(&self, request: &Request) -> Step {
+        if matches!(&request.op, Op::Provided(provided) if provided.names != Names::Any)
+            || self.is_live_here(request.key.project, &request.key.path)?
+        {
+            return Ok(());
+        }
+        match self.room_for(request.key.project, &request.key.path, &[])? {
+            Room::Free => Ok(()),
+            Room::Undecided => Err(Refusal::SpansRings.into()),
+            Room::Taken(bytes) => Err(Refusal::Clash(Clash { path: 0, name_bytes: bytes as u16 }).into()),
+        }
+    }
+
     fn require_no_clash(&self, request: &Request) -> Step<Room> {
         let moves = if let Op::Move(moves) = request.op.plain() { &moves[..] } else { &[] };
         let mut all = Room::Free;

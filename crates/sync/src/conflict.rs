@@ -67,6 +67,10 @@ pub enum Conflict {
     BothKinds,
     #[error("left alone, because {0} is not copied, and a database and its logs go together")]
     PartOfDatabase(String),
+    #[error(
+        "not saved, because the old log {0} would undo a database; `keel rm` that first, or copy from a file"
+    )]
+    OldLog(String),
 }
 
 /// Why a source may not be the folder that the user meant.

@@ -4,17 +4,21 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Attributes, Error, Kind, Pick, Recency, User};
 use keel_proof::{Condition, Key, Metadata};
 
-use crate::database::{Format, LocalPart, Part, endings, has_whole_pages, save_together, write_together};
+use crate::database::{
+    Format, INDEX_ENDING, LocalPart, Part, endings, has_whole_pages, save_together, write_together,
+};
 use crate::download::download_in_turn;
 use crate::order::{Commit, Finish, Moment, Place, sequence};
 use crate::turns::{Turn, Waits, run_in_waves};
 use crate::upload::Ready;
-use crate::{Done, Entry, Expect, LinkRule, LocalChange, LocalEntry, LocalPath, Remote, Source, Stored};
+use crate::{
+    Conflict, Done, Entry, Expect, LinkRule, LocalChange, LocalEntry, LocalPath, Remote, Source, Stored,
+};
 
 const AT_ONCE: usize = 64;
 
@@ -167,10 +171,21 @@ impl Copier<'_> {
         }
     }
 
+    /// A stream may be a database, and brings no log.
+    async fn require_no_log(&self, to: &Remote) -> Result<()> {
+        let user = self.user.before_update();
+        for ending in endings().filter(|ending| *ending != INDEX_ENDING) {
+            let log = || Conflict::OldLog(format!("{}{ending}", to.address));
+            ensure!(!self.has(&user, to.key(), ending).await?, log());
+        }
+        Ok(())
+    }
+
     async fn has(&self, user: &User, mut key: Key, ending: &str) -> Result<bool> {
         key.path.push_str(ending);
         match user.stat(&key, Pick::Latest, Recency::Fresh).await {
-            Err(Error::Invalid(_)) => Ok(false),
+            // Whoever may not read can only add, and so replaces no database but her own.
+            Err(Error::Invalid(_) | Error::Denied) => Ok(false),
             latest => Ok(latest?.value.is_some_and(|version| version.content.is_some())),
         }
     }
@@ -235,6 +250,9 @@ impl Copier<'_> {
             (Transfer::Upload(source, to, condition), None) => {
                 let upload = async {
                     let ready = self.ready(&source, &to).await?;
+                    if source.size() == u64::MAX && has_whole_pages(ready.size()) {
+                        Box::pin(self.require_no_log(&to)).await?;
+                    }
                     let saved = ready.save(self.user, condition, turn, |_| async { Ok(()) }).await?;
                     anyhow::Ok(vec![ready.copied(saved).done])
                 };

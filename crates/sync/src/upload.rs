@@ -146,6 +146,10 @@ impl Ready {
         Ok(Self { to: to.clone(), staged, metadata, source: state, attributes })
     }
 
+    pub fn size(&self) -> u64 {
+        self.staged.content.size
+    }
+
     /// Saves it in its turn, and calls `note` before each request is sent. `None` is a folder that needs no marker.
     pub async fn save<Noted: Future<Output = Result<(), Error>>>(
         &self,

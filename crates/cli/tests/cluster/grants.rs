@@ -25,11 +25,14 @@ fn w28_an_instrument_adds_to_one_folder_and_a_visitor_reads_until_her_time_is_up
     for line in ["cp small keel://demo/raw/theirs", "cp large keel://demo/z", "cp small keel://demo/a"] {
         instrument.fails(line, 6, "lack the right");
     }
+    // DV2 and DV3.
+    instrument
+        .script("{ printf 'SQLite format 3\\0'; head -c 496 /dev/zero; } > db; keel cp db keel://demo/raw/a");
     for line in ["cat keel://demo/raw/small", "ls keel://demo/raw/", "project members demo"] {
         instrument.fails(line, 6, "may not read");
     }
     assert_eq!(instrument.command("rm keel://demo/raw/small").output().unwrap().status.code(), Some(6));
-    assert_eq!(owner.run("ls -r keel://demo/raw/"), "raw/a/b\nraw/small\nraw/theirs\n");
+    assert_eq!(owner.run("ls -r keel://demo/raw/"), "raw/a/b\nraw/a/db\nraw/small\nraw/theirs\n");
     owner.fails(&format!("unshare keel://demo/raw/a {adder}"), 3, "no grant for just that folder");
     owner.run(&format!("unshare keel://demo/raw/ {adder}"));
     instrument.fails("cp small keel://demo/raw/late", 6, "lack the right");

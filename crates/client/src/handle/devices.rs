@@ -8,6 +8,7 @@ use keel_proof::device::{Device, DeviceInvitation, Devices, INVITATION_LIFETIME}
 use keel_proof::{Key, Op, ProjectId, PublicKey, SecretKey, Time};
 
 use super::groups::MissedRings;
+use super::settings::Grant;
 use super::{Pick, PlaceOfRight, User};
 use crate::{Error, Recency};
 
@@ -125,6 +126,33 @@ impl User {
             }
         }
         Ok(all)
+    }
+
+    /// ⚠ In a private project, whoever lowers another person's key lowers all her devices that have more than is left to it.
+    pub(super) async fn with_their_other_devices(
+        &self,
+        project: ProjectId,
+        mut grants: Vec<Grant>,
+    ) -> Result<Vec<Grant>, Error> {
+        let members = match self.members_at(&Key::new(project, ""), Recency::Fresh).await {
+            // The change itself says why she cannot make it.
+            Err(Error::Denied) => return Ok(grants),
+            members => members?.value,
+        };
+        let person_of = |key: &PublicKey| *members.devices.get(key).unwrap_or(key);
+        for (key, right) in grants.clone() {
+            let is_lowered = right.is_none() || members.rights.get(&key).copied() > right;
+            if !is_lowered || person_of(&key) == self.person() {
+                continue;
+            }
+            for (other, had) in &members.rights {
+                let is_named = grants.iter().any(|(named, _)| named == other);
+                if person_of(other) == person_of(&key) && Some(*had) > right && !is_named {
+                    grants.push((*other, right));
+                }
+            }
+        }
+        Ok(grants)
     }
 
     async fn addition_of(&self, key: PublicKey) -> Result<Option<Addition>, Error> {

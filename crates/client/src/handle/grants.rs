@@ -18,7 +18,7 @@ impl User {
         let mut made = Vec::new();
         // It has taken the place of her lasting right, which a recovery could bring back.
         if decided.value.is_applied() && change.folder.is_empty() {
-            made.push((change.who, change.right));
+            made.push((change.who, None));
         }
         let noted = self.note_rights(PlaceOfRight::Project(project), made, &decided.certificate.header).await;
         self.await_decision(project, &decided).await?;
@@ -36,6 +36,22 @@ impl User {
             page = next;
         }
         Ok(all)
+    }
+
+    /// The highest right that any of the project's rings gives this member of her own, apart from grants.
+    pub async fn lasting_right_of(&self, project: ProjectId, who: PublicKey) -> Result<Option<Right>, Error> {
+        let mut highest = None;
+        let mut next = Some(Key::new(project, ""));
+        while let Some(key) = next {
+            // In this order, a grant that ends in between is not taken for a lasting right.
+            let grants = self.grants_at(&key, Recency::Fresh).await?;
+            let members = self.members_at(&key, Recency::Fresh).await?;
+            if !grants.iter().any(|(holder, grant)| *holder == who && grant.folder.is_empty()) {
+                highest = highest.max(members.rights.get(&who).copied().filter(|right| *right != Right::Add));
+            }
+            next = members.next_part(project);
+        }
+        Ok(highest)
     }
 
     /// Why the user may not save this file, if a fresh read proves that. Otherwise its ring decides.

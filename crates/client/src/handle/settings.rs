@@ -29,6 +29,8 @@ pub(super) struct Members {
     pub rights: BTreeMap<PublicKey, Right>,
     /// Those among them whom the ring knows to be revoked.
     pub revoked: BTreeSet<PublicKey>,
+    /// The person of each that is a device which was added.
+    pub devices: BTreeMap<PublicKey, PublicKey>,
 }
 
 impl User {
@@ -71,6 +73,7 @@ impl User {
                 let why = "a private project cannot be shared with a group; share it with each person";
                 return Err(Error::Invalid(Invalid::Malformed(why)));
             }
+            let grants = Box::pin(self.with_their_other_devices(project, grants)).await?;
             return Box::pin(self.change_holders(project, &grants, None)).await;
         }
         let decided = self.decide(project, Op::Share { grants: grants.clone() }).await?;
@@ -89,7 +92,8 @@ impl User {
         added_keys: Option<AddedKeys>,
     ) -> Result<Certified<Outcome>, Error> {
         if project.is_private() {
-            return Box::pin(self.change_holders(project, &[(user, None)], added_keys)).await;
+            let grants = Box::pin(self.with_their_other_devices(project, vec![(user, None)])).await?;
+            return Box::pin(self.change_holders(project, &grants, added_keys)).await;
         }
         if added_keys == Some(AddedKeys::Remove) {
             let why = "nothing was changed: only a private project records who brought a key in; unshare each key by itself";
@@ -145,11 +149,12 @@ impl User {
         loop {
             let (reading, provenance) =
                 self.ask(key, Query::Members { key: key.clone(), from }, None, recency).await?;
-            let Found::Members { members, revoked, next } = reading.found else {
+            let Found::Members { members, revoked, devices, next } = reading.found else {
                 unreachable!("members were looked up")
             };
             all.rights.extend(members);
             all.revoked.extend(revoked);
+            all.devices.extend(devices);
             match next {
                 Some(next) => from = next,
                 None => return Ok(provenance.with(all)),

@@ -71,6 +71,9 @@ fn w28_whoever_may_add_creates_in_her_folder_and_does_nothing_else() {
         [saved(1), saved(2), saved(1)]
     );
     assert_eq!(["raw/theirs", "raw", "rawer/a", "a"].map(|path| ring.deposit(GUEST, path)), [DENIED; 4]);
+    for hides in ["raw/b", "raw/theirs/a"] {
+        assert!(matches!(ring.deposit(GUEST, hides), Outcome::Refused(Refusal::Clash(_))));
+    }
     let conflict = Outcome::Conflict { latest: VersionNumber(1), live: true };
     assert_eq!(ring.run(GUEST, file("raw/theirs"), save(Condition::Absent, b"")), conflict);
     assert_eq!(ring.run(GUEST, file("raw/theirs"), save(Condition::Version(VersionNumber(1)), b"")), DENIED);

@@ -126,7 +126,12 @@ fn a_later_ring_applies_each_kind_of_change_in_the_first_rings_order() {
         let members = ring.found(Query::Members { key: file(path), from: PublicKey([0; 32]) });
         assert_eq!(
             members,
-            Found::Members { members: vec![(public(GUEST), Right::Own)], revoked: vec![], next: None }
+            Found::Members {
+                members: vec![(public(GUEST), Right::Own)],
+                revoked: vec![],
+                devices: vec![],
+                next: None
+            }
         );
         let Found::Ledger(ledger) = ring.found(Query::Ledger(file(path))) else { panic!() };
         assert_eq!((ledger.settings.keep_versions, ledger.limit()), (Some(2), Some(10)));

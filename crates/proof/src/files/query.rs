@@ -172,6 +172,8 @@ pub enum Found {
         members: Vec<(PublicKey, Right)>,
         /// Those of them whom the ring knows to be revoked.
         revoked: Vec<PublicKey>,
+        /// Those of them that are devices which were added, each with its person.
+        devices: Vec<(PublicKey, PublicKey)>,
         next: Option<PublicKey>,
     },
     /// `None` if there is no such upload, or it has ended.

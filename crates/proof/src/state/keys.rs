@@ -74,6 +74,13 @@ pub(super) fn is_shut_out(map: &mut impl Entries, project: ProjectId, key: &Publ
     }
 }
 
+pub(super) fn person_of(map: &mut impl Entries, key: &PublicKey) -> Lookup<PublicKey> {
+    match map.entry(KEYS, &key.0)? {
+        Some(KnownKey::Device(device)) => Ok(device.person),
+        _ => Ok(*key),
+    }
+}
+
 impl ProjectId {
     /// The key that this project's rights name: a person's in a plain project, and her device's own in a private one.
     pub fn knows_as(self, person: PublicKey, device: PublicKey) -> PublicKey {
@@ -98,10 +105,7 @@ impl Changes {
 
     /// Whose device this key is or was. Any other key is its own person.
     pub fn person_of(&self, key: &PublicKey) -> Lookup<PublicKey> {
-        match self.known_key(key)? {
-            Some(KnownKey::Device(device)) => Ok(device.person),
-            _ => Ok(*key),
-        }
+        person_of(&mut &self.map, key)
     }
 
     pub fn revoke(&mut self, key: &PublicKey) -> Lookup<()> {

@@ -91,20 +91,25 @@ pub(super) fn outcome(map: &mut Reader<impl Fetch>, request: &RequestKey) -> Loo
 fn members(map: &mut Reader<impl Fetch>, project: ProjectId, from: &PublicKey) -> Lookup<Found> {
     let (mut members, mut cursor) = (Vec::new(), map.section(&section(project, Part::Rights))?);
     let mut revoked = Vec::new();
+    let mut devices = Vec::new();
     let mut item = cursor.seek(map, &from.0)?;
     while let Some(grant) = item
         && let Ok(user) = grant.key().try_into().map(PublicKey)
     {
         if !members.is_empty() && is_full(map, members.len(), PAGE_ITEMS) {
-            return Ok(Found::Members { members, revoked, next: Some(user) });
+            return Ok(Found::Members { members, revoked, devices, next: Some(user) });
         }
         members.push((user, grant.decode()?));
         if super::keys::is_shut_out(map, project, &user)? {
             revoked.push(user);
         }
+        let person = super::keys::person_of(map, &user)?;
+        if person != user {
+            devices.push((user, person));
+        }
         item = cursor.next(map)?;
     }
-    Ok(Found::Members { members, revoked, next: None })
+    Ok(Found::Members { members, revoked, devices, next: None })
 }
 
 /// One version of a file. Counts run from 1 without a gap. So if a count below the latest is neither in the history nor pinned, that

@@ -122,7 +122,7 @@ async fn repeat(ended: &EndedRight, user: &User) -> Result<()> {
             (ProjectId::CATALOG, op, user.is_member(group, ended.member).await? == Some(true))
         }
         PlaceOfRight::Project(project) => {
-            let is_back = match user.members(project, Recency::Fresh).await {
+            let is_back = match user.lasting_right_of(project, ended.member).await {
                 Err(Error::Denied) if ended.right.is_none() && !is_herself(ended, user) => {
                     pass_on(ended, user, "may have").await;
                     false
@@ -133,7 +133,7 @@ async fn repeat(ended: &EndedRight, user: &User) -> Result<()> {
                     false
                 }
                 Err(Error::NotFound(_) | Error::Denied | Error::Refused(Refusal::Unconfirmed)) => false,
-                rings => rings?.iter().any(|rights| rights.get(&ended.member).copied() > ended.right),
+                right => right? > ended.right,
             };
             (project, Op::Share { grants: vec![(ended.member, ended.right)] }, is_back)
         }

@@ -59,6 +59,14 @@ fn w27_a_person_ends_her_lost_first_key_from_another_device_and_keeps_her_projec
         scene.run("again", line);
     }
     scene.run("again", "cp precious keel://vault/a");
+
+    // DV1.
+    let ada = Profile::open(scene.0.path("ada")).unwrap().key().public().to_string();
+    for key in [&ada, &scene.add_device("ada", "tablet")] {
+        scene.run("again", &format!("share vault {key}"));
+    }
+    scene.run("again", &format!("unshare vault {ada}"));
+    assert_eq!(scene.run("again", "project members vault").lines().count(), 1);
     assert!(scene.run("desk", "project members cay").contains(&listed[..64]));
 }
 

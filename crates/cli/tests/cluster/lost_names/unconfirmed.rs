@@ -232,6 +232,19 @@ fn accepting_a_loss_lowers_its_own_user_last_and_a_demoted_owner_only_passes_wor
     }
 }
 
+/// DV4.
+#[test]
+fn w28_a_lost_end_leaves_no_lasting_right_and_accepting_no_loss_ends_no_grant() {
+    let mut scene = Scene::new();
+    scene.create("reef");
+    scene.lose(&SPARES, |scene| _ = scene.run("una", "share reef ada --right write --until 1d"));
+    scene.run("una", "accept-loss");
+    assert!(!scene.run("una", "project members reef").contains("ada"));
+    scene.run("una", "share reef ada --until 1d");
+    scene.run("una", "accept-loss");
+    assert!(scene.run("una", "project members reef").contains("read   ada"));
+}
+
 /// NR5.
 #[test]
 fn w24_a_lost_handover_of_a_private_project_can_be_repeated() {

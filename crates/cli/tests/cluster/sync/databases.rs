@@ -90,7 +90,10 @@ fn a_log_that_an_earlier_sync_left_goes_though_its_database_is_the_same() {
     shell.run("sync lab keel://demo/lab");
     database.add(200);
     database.close();
-    shell.script("keel cp - keel://demo/lab/samples.db < lab/samples.db");
+    // DV5.
+    shell.script("if keel cp - keel://demo/lab/samples.db < lab/samples.db 2> said; then false; fi; grep 'old log' said");
+    shell
+        .script("keel cp lab/samples.db keel://demo/new; keel mv keel://demo/new keel://demo/lab/samples.db");
     shell.fails("verify -r keel://demo/lab --local lab", 7, "a download would differ");
     shell.script("keel sync lab keel://demo/lab; keel verify -r keel://demo/lab --local lab");
     assert_eq!(in_keel(&shell, "lab/samples.db-wal"), None);

@@ -138,7 +138,7 @@ impl User {
         while let Some(from) = page {
             let (reading, evidence) =
                 user.send(&key, Query::Members { key: key.clone(), from }, None, recency).await?;
-            let Found::Members { members, revoked, next } = reading.found else {
+            let Found::Members { members, revoked, next, .. } = reading.found else {
                 unreachable!("members were looked up")
             };
             if recency != Recency::Fresh {
