@@ -34,9 +34,9 @@ A later ring checks that an owner signed each change, and passes over one that f
 
 ## A recovery
 
-- **A lost addition.** If rings kept the device, a thief's could act and be in no list. So they drop it, as they do a membership. Then a lost "add the desk, end the laptop" would have locked her out, so a device may add itself again with its old record.
+- **A lost addition.** If rings kept the device, a thief's could act and be in no list. So they drop it, as they do a membership. A lost "add the desk, end the laptop" then locks her out, until the administrators revoke and enrol her. We first let a device add itself again for 30 days, which let anyone with the old file become her ([DV8](bugs/DV8.md)).
 - **A lost end.** Rings that have it keep it, and count no device that the ended one invites. If every ring has lost it too, the key is back until she runs `accept-loss`, and `project confirm` shows each member's devices. Revocations come back sooner, since servers keep the signed orders (rule O5). An end could be kept in that way, and is not yet.
-- **Both lost.** The thief's device could add itself again as well. So ending a key that the catalog does not know bars it.
+- **Both lost.** The thief's device could add itself again, within its invitation's hour. So ending a key that the catalog does not know bars it.
 
 **A wrong first draft** ignored a device whose inviter did not count. A private project may have given that key a right of its own, which would then have outlasted its person's revocation. The ring now notes it as ended.
 

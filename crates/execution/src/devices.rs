@@ -1,7 +1,5 @@
 //! Rule W27: how the catalog adds and ends a person's devices. The other rings learn of both from its log.
 
-use std::time::Duration;
-
 use keel_proof::catalog::{Record, User, device_key, devices_key, user_key};
 use keel_proof::device::{
     Device, DeviceInvitation, Devices, INVITATION_LIFETIME, MOST_EVER, MOST_LIVE, person_acting,
@@ -13,9 +11,6 @@ use keel_proof::state::Note;
 use keel_proof::{ProjectId, PublicKey, Refusal, Request, RequestId};
 
 use crate::execution::{Execution, Step, require};
-
-/// How long after its invitation a device may add itself again, if a recovery may have lost it.
-const TIME_TO_RETURN: Duration = Duration::from_secs(30 * 24 * 3600);
 
 impl Execution {
     /// In the catalog: the enrolled person for whom the request's author acts.
@@ -102,12 +97,6 @@ impl Execution {
     fn is_in_time(&self, invitation: &DeviceInvitation) -> bool {
         // The inviter's clock may be ahead.
         let opened = invitation.expires - INVITATION_LIFETIME - REQUEST_LIFETIME;
-        let now = self.timeline.latest_since(opened, self.time);
-        let grace = if self.timeline.has_lost_any(opened, invitation.expires) {
-            TIME_TO_RETURN
-        } else {
-            Duration::ZERO
-        };
-        opened <= self.time && now <= invitation.expires + grace
+        opened <= self.time && self.timeline.latest_since(opened, self.time) <= invitation.expires
     }
 }

@@ -145,7 +145,10 @@ impl Execution {
 
     fn replaces_only_her_own(&self, request: &Request, condition: Condition) -> Step<bool> {
         let latest = self.state.latest(&request.key)?;
-        let would_replace = is_live(latest.as_ref()) && holds(condition, latest.as_ref());
+        // Under a limit on their number, her versions would push out those of a deleted file.
+        let counts_versions = self.ledger(request.key.project)?.settings.keep_versions.is_some();
+        let would_replace =
+            (is_live(latest.as_ref()) || counts_versions) && holds(condition, latest.as_ref());
         let Some(latest) = latest.filter(|_| would_replace) else { return Ok(true) };
         let age = self.timeline.latest_since(latest.time, self.time).since(latest.time);
         Ok(age < OWN_FOR && self.state.person_of(&latest.author)? == self.member_behind(request)?)

@@ -26,8 +26,10 @@ fn w28_an_instrument_adds_to_one_folder_and_a_visitor_reads_until_her_time_is_up
         instrument.fails(line, 6, "lack the right");
     }
     // DV2 and DV3.
-    instrument
-        .script("{ printf 'SQLite format 3\\0'; head -c 496 /dev/zero; } > db; keel cp db keel://demo/raw/a");
+    instrument.script(
+        "{ printf 'SQLite format 3\\0'; head -c 496 /dev/zero; } > db; keel cp db keel://demo/raw/a/",
+    );
+    instrument.fails("cp db keel://demo/raw/a", 4, "is in the way");
     for line in ["cat keel://demo/raw/small", "ls keel://demo/raw/", "project members demo"] {
         instrument.fails(line, 6, "may not read");
     }

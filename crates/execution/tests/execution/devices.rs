@@ -179,7 +179,6 @@ fn w27_a_device_that_a_recovery_lost_has_no_right_until_it_adds_itself_again() {
     assert_eq!(catalog.end(LAPTOP, OWNER), DONE);
     ring.read_all_news_of(&catalog);
     recovered.recover_lossily();
-    recovered.wait(2 * INVITATION_LIFETIME);
     // The catalog has lost the end of the first key, and the ring has not.
     assert_eq!(recovered.add(OWNER, THIEF), DONE);
     ring.read_all_news_of(&recovered);
@@ -192,4 +191,8 @@ fn w27_a_device_that_a_recovery_lost_has_no_right_until_it_adds_itself_again() {
         ring.rights(project().id, [OWNER, LAPTOP, PHONE, THIEF]),
         [None, Some(Right::Own), None, None]
     );
+
+    // DV8. Whoever finds the used invitation later gains nothing by the recovery.
+    recovered.wait(2 * INVITATION_LIFETIME);
+    assert_eq!(recovered.admit(catalog.device_by_ticket(OWNER, OWNER, 200, 1000 + PHONE)), OUTDATED);
 }

@@ -96,6 +96,11 @@ fn w28_whoever_may_add_creates_in_her_folder_and_does_nothing_else() {
     }
     assert_eq!(ring.run(GUEST, file(""), change(OTHER, "raw/", Some(Right::Add), None)), DENIED);
 
+    // DV7.
+    assert_eq!(ring.run(OWNER, file("raw/theirs"), Op::Delete { condition: Condition::Always }), saved(2));
+    assert_eq!(ring.run(OWNER, file(""), Op::Configure(vec![Setting::KeepVersions(Some(2))])), DONE);
+    assert_eq!(ring.deposit(GUEST, "raw/theirs"), DENIED);
+
     ring.pass(OWN_FOR);
     assert_eq!([ring.deposit(GUEST, "raw/a"), ring.deposit(GUEST, "raw/e")], [DENIED, saved(1)]);
     assert_eq!(ring.run(OWNER, file(""), share(GUEST, None)), DONE);

@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, stream};
+use keel::raw::PLACE_LABEL;
 use keel_client::{Applied, Attributes, ETAG_LABEL, Recency};
 use keel_proof::call::Effect;
 use keel_proof::{Condition, Key, Listed, VersionNumber, Versioning};
@@ -31,7 +32,10 @@ fn is_implied(marker: &Listed) -> bool {
     let attributes = Attributes::of_version(path, version);
     let usual = attributes.to_labels();
     matches!(attributes.mode, None | Some(0o755 | 0o775))
-        && version.metadata.keys().all(|label| usual.contains_key(label) || label == ETAG_LABEL)
+        && version
+            .metadata
+            .keys()
+            .all(|label| usual.contains_key(label) || [ETAG_LABEL, PLACE_LABEL].contains(&label.as_str()))
 }
 
 impl Bucket<'_> {

@@ -1,11 +1,13 @@
 //! Changes a database and its logs in Keel, all in one block. That is a publication of the paths that begin with the
 //! database's (rules U1 to U3).
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use keel::Saved;
-use keel_client::{Error, Pick, Publication, Recency, User};
-use keel_proof::{Condition, Refusal, RequestId, Version, VersionNumber};
+use keel_client::{Certified, Error, Pick, Publication, Recency, User};
+use keel_proof::{Condition, Op, Outcome, Refusal, RequestId, Version, VersionNumber};
 
 use crate::growing::{Changed, look_again};
 use crate::turns::Turn;
@@ -41,7 +43,10 @@ pub async fn save_together<Noted: Future<Output = Result<(), Error>>>(
     }
     turn.come().await?;
     for _ in 0..TRIES {
-        let publication = user.begin_publication(&database.key()).await?;
+        let publication = match user.begin_publication(&database.key()).await {
+            Err(Error::Refused(Refusal::SpansRings)) => return save_apart(user, database, parts, note).await,
+            publication => publication?,
+        };
         let error = match publish(user, &publication, parts, turn, &note).await {
             Ok(saved) => return Ok(saved),
             Err(error) => error,
@@ -55,6 +60,35 @@ pub async fn save_together<Noted: Future<Output = Result<(), Error>>>(
         return Err(error);
     }
     Err(Conflict::Raced.into())
+}
+
+/// No block spans two rings. So the database is deleted while its logs change, and is never beside one of another state.
+async fn save_apart<Noted: Future<Output = Result<(), Error>>>(
+    user: &User,
+    database: &Remote,
+    parts: &[Part],
+    note: impl Fn(RequestId) -> Noted,
+) -> Result<Vec<Saved>> {
+    let is_database = |part: &Part| part.to.address == database.address;
+    let mut order = Vec::from_iter(parts.iter().enumerate());
+    order.sort_by_key(|(_, part)| (is_database(part), part.save.is_some()));
+    try_join_all(parts.iter().map(|part| part.require_condition(user))).await?;
+    if let Some(part) = parts.iter().find(|part| is_database(part)) {
+        let outcome = part.delete(user, &note).await?;
+        if !matches!(outcome.value, Outcome::Absent(_)) {
+            outcome.saved()?;
+        }
+    }
+    let mut all = BTreeMap::new();
+    for (index, part) in order {
+        let condition = if is_database(part) { Condition::Absent } else { part.condition };
+        let saved = match &part.save {
+            Some(ready) => ready.save(user, condition, &Turn::at_once(), &note).await?,
+            None => Some(Saved::of(part.delete(user, &note).await?)?),
+        };
+        all.extend(saved.map(|saved| (index, saved)));
+    }
+    Ok(all.into_values().collect())
 }
 
 async fn publish<Noted: Future<Output = Result<(), Error>>>(
@@ -83,8 +117,17 @@ async fn publish<Noted: Future<Output = Result<(), Error>>>(
 impl Part {
     /// Returns the number of the version that it will replace.
     async fn stage(&self, user: &User, stager: &User, turn: &Turn) -> Result<VersionNumber> {
-        let key = self.to.key();
-        let latest = user.before_update().stat(&key, Pick::Latest, Recency::Fresh).await?.value;
+        let number = self.require_condition(user).await?;
+        match &self.save {
+            Some(ready) => ready.stage(user, stager, number, turn).await?,
+            None => _ = stager.delete(&self.to.key(), Condition::Always).await?.saved()?,
+        }
+        Ok(number)
+    }
+
+    /// Returns the number of the latest version.
+    async fn require_condition(&self, user: &User) -> Result<VersionNumber> {
+        let latest = user.before_update().stat(&self.to.key(), Pick::Latest, Recency::Fresh).await?.value;
         let number = latest.as_ref().map(|it| it.number).unwrap_or_default();
         let live = matches!(latest, Some(Version { content: Some(_), .. }));
         let holds = match self.condition {
@@ -93,10 +136,16 @@ impl Part {
             Condition::Version(wanted) => wanted == number,
         };
         ensure!(holds, Error::Conflict { latest: number, live });
-        match &self.save {
-            Some(ready) => ready.stage(user, stager, number, turn).await?,
-            None => _ = stager.delete(&key, Condition::Always).await?.saved()?,
-        }
         Ok(number)
+    }
+
+    async fn delete<Noted: Future<Output = Result<(), Error>>>(
+        &self,
+        user: &User,
+        note: impl Fn(RequestId) -> Noted,
+    ) -> Result<Certified<Outcome>> {
+        let update = user.prepare(self.to.key(), Op::Delete { condition: self.condition })?;
+        note(update.request_key().id).await?;
+        Ok(user.submit(&update).await?)
     }
 }

@@ -91,12 +91,12 @@ impl AdminCtx {
         self.operator.directory()
     }
 
-    /// Resolves an enrolled user's name, or a key in hex.
+    /// Resolves an enrolled user's name, or a key in hex. A device's key means its person.
     pub async fn person(&self, name: &str) -> Result<PublicKey> {
         if name.starts_with('@') {
             return usage(format!("{name} is a group; name a person"));
         }
-        Ok(self.user_ctx.user.key_named(name).await?)
+        Ok(self.user_ctx.user.person_named(name).await?)
     }
 
     pub fn servers(&self, names: &[String]) -> Result<Vec<ServerId>> {

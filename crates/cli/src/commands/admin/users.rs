@@ -101,7 +101,11 @@ pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
 }
 
 pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
-    let (key, mut users) = (args.user.parse::<PublicKey>().ok(), everyone(admin_ctx).await?);
+    let mut users = everyone(admin_ctx).await?;
+    let key = match args.user.parse::<PublicKey>() {
+        Ok(_) => Some(admin_ctx.person(&args.user).await?),
+        Err(_) => None,
+    };
     let name = if users.iter().any(|user| user.name == args.user) {
         args.user.clone()
     } else {
@@ -167,9 +171,17 @@ async fn withdraw(admin_ctx: &AdminCtx, name: &str) -> Result<bool> {
 }
 
 pub async fn set_owner(admin_ctx: &AdminCtx, args: &SetOwner) -> Result<()> {
-    let (project, owner) =
-        (project_to_give(admin_ctx, &args.project).await?, admin_ctx.person(&args.user).await?);
-    if everyone(admin_ctx).await?.iter().any(|user| user.key == owner && user.revoked) {
+    let project = project_to_give(admin_ctx, &args.project).await?;
+    let person = admin_ctx.person(&args.user).await?;
+    let owner = project.id.knows_as(person, args.user.parse().unwrap_or(person));
+    if project.id.is_private()
+        && !admin_ctx.user_ctx.user.devices_of(person, Recency::Fresh).await?.live.contains(&owner)
+    {
+        return usage(
+            "that key has ended; give the key that `keel whoami` shows on a device that she still has",
+        );
+    }
+    if everyone(admin_ctx).await?.iter().any(|user| user.key == person && user.revoked) {
         return usage(format!("the key {owner} is revoked; invite its user again, and name the new key"));
     }
     let (name, user) = (&args.project, printable(&args.user));

@@ -31,7 +31,7 @@ pub async fn run(user_ctx: &UserCtx) -> Result<()> {
         (restored, super::ended_rights::end_again(user_ctx).await)
     };
     let ((restored, ended), retired) = tokio::join!(rights, user.retire_lost_snapshots());
-    added.context("the catalog may have lost this device, so run this again")?;
+    added.context("a recovery may have lost this device")?;
     ended.context("someone whom you removed may have her right back, so run this again")?;
     restored
         .context("a private project may be back under a key that a removed member has, so run this again")?;

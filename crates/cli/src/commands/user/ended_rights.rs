@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use keel_client::{EndedRight, Error, PlaceOfRight, Recency, User};
 use keel_proof::catalog::{Record, user_key};
 use keel_proof::group::Membership;
@@ -49,11 +49,12 @@ fn is_herself(ended: &EndedRight, user: &User) -> bool {
     }
 }
 
-/// Adds the profile's own device again, if a recovery of the catalog has lost it. It needs that for all else.
+/// Adds the profile's own device again, if a recovery of the catalog has lost it within its invitation's hour.
 pub async fn add_device_again(user_ctx: &UserCtx) -> Result<()> {
     let Some(device) = user_ctx.profile.device() else { return Ok(()) };
     if user_ctx.user.device(device.key(), Recency::Fresh).await?.is_none() {
-        keel::raw::require_all_rings(user_ctx.user.add_device(device).await?)?;
+        let advice = "add it again, with a new `keel device invite` and `keel login --device`, and then run this again";
+        keel::raw::require_all_rings(user_ctx.user.add_device(device).await.context(advice)?)?;
         eprintln!("a recovery had lost this device; it is one of yours again");
     }
     Ok(())

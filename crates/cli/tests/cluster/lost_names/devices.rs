@@ -62,11 +62,18 @@ fn w27_a_person_ends_her_lost_first_key_from_another_device_and_keeps_her_projec
 
     // DV1.
     let ada = Profile::open(scene.0.path("ada")).unwrap().key().public().to_string();
-    for key in [&ada, &scene.add_device("ada", "tablet")] {
+    let tablet = scene.add_device("ada", "tablet");
+    for key in [&ada, &tablet] {
         scene.run("again", &format!("share vault {key}"));
     }
     scene.run("again", &format!("unshare vault {ada}"));
     assert_eq!(scene.run("again", "project members vault").lines().count(), 1);
+
+    // DV9.
+    succeeds(&mut scene.0.order(&["set-owner", "reef", &tablet]));
+    scene.run("ada", "cat keel://reef/z");
+    succeeds(&mut scene.0.order(&["revoke", &tablet]));
+    fails(&mut scene.keel("ada", "cat keel://reef/z"), 6, "may not read");
     assert!(scene.run("desk", "project members cay").contains(&listed[..64]));
 }
 

@@ -99,6 +99,25 @@ fn a_log_that_an_earlier_sync_left_goes_though_its_database_is_the_same() {
     assert_eq!(in_keel(&shell, "lab/samples.db-wal"), None);
 }
 
+/// DV6.
+#[test]
+fn a_database_and_its_log_are_saved_though_a_split_parts_them() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut database = Database::open(&shell, "lab");
+    database.add(10);
+    shell.run("sync lab keel://demo/lab");
+    shell.run("admin split --at demo/lab/samples.db- --yes");
+    let sync = "keel sync lab keel://demo/lab; keel verify -r keel://demo/lab --local lab";
+    database.add(200);
+    database.close();
+    shell.script(sync);
+    assert_eq!(in_keel(&shell, "lab/samples.db-wal"), None);
+    let mut database = Database::open(&shell, "lab");
+    database.add(5);
+    shell.script("keel cp -r lab keel://demo/lab; keel verify -r keel://demo/lab --local lab");
+}
+
 #[test]
 fn a_database_is_not_replaced_beside_a_log_that_holds_someones_work() {
     let cluster = Cluster::start();
