@@ -1,6 +1,6 @@
-# CO38: small files drive a primary with a very small disk to 0 bytes
+# CO38: small files drove a primary with a very small disk to 0 bytes
 
-**State:** open. A model found it, testing the core.
+**State:** fixed. A model found it, testing the core.
 
 ## How it showed
 
@@ -8,17 +8,20 @@ Files of 50 kB were saved until four disks of 200 MiB were full. One member ran 
 
 ## Cause
 
-Only partly known. A quarter of such a disk's reserve is 5 MiB. A small file is written twice, to the log and to a pack, and the dead member's log had 29 to 43 MB. It dies within a second or so of a change of leader, mostly while it fetches blocks.
-The likeliest cause is that a member just above the limit executes its backlog at once: the free space that it looks at does not count the writes that are queued.
+A quarter of such a disk's reserve is 5 MiB, and a small file is written twice, to the log and to a pack. A member just above that limit took a whole backlog of blocks. The free space that it looked at counted neither the store's queues, nor the writes of the same turn, nor the block itself.
 
-## What was tried
+## Fix
 
-The tester's guess was that blocks are logged again in each view. The simulator confirmed one such way: a leader with an exhausted disk proposed the saves in its pool again, 33 times in 20 s. It now drops them, as it would refuse a new one. That change stays.
+All three now count (`consensus/src/replica/disk_room.rs`, `Shared::space`). A member looks again just before it holds a block, since a worker checks several at once. A leader sizes its block by what is left.
 
-It did not cure the bug. The script showed it in 4 runs of 7 before, and in 4 of 8 after.
+The script showed the bug in 9 runs of 18 before, and in none of 8 after, on a busy machine. We did not try the three parts one by one.
 
-A fix must probably count queued chunks and log records as used. That changes when every member executes, and there was no time to test it.
+## What else was tried
+
+The tester's guess was that blocks are logged again in each view. A leader with an exhausted disk did propose the saves in its pool again, 33 times in 20 s, and now drops them. That did not cure the bug.
+
+We built no file of ballast: every server would pay for it, and a member's own writes should not need it. So a disk that another program fills to the last byte still stops a server until space is freed.
 
 ## Tests
 
-`audit/bugs/CO38.py`. For the leader's part, `a_leader_with_an_exhausted_disk_proposes_no_save_that_it_had_pooled` in `sim/tests/seats/full_disks.rs`. Planted: `an-exhausted-leader-proposes-saves`.
+`a_burst_of_small_files_does_not_take_the_last_of_a_members_disk` and `a_leader_with_an_exhausted_disk_proposes_no_save_that_it_had_pooled` in `sim/tests/seats/full_disks.rs`, and `queued_writes_can_exhaust_a_disk` in `store/src/shared.rs`.

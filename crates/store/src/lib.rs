@@ -321,6 +321,7 @@ impl Store {
                 Arc::new(Queue::within(self.queue_bytes).with_slack()),
             );
             self.shared.writers.lock().push(Arc::clone(&queue));
+            self.shared.log_queue.get_or_init(|| Arc::clone(&queue));
             self.queues.extend([(Part::Chunks, chunks), (Part::Consensus, Arc::clone(&queue))]);
             self.spawn("store-log".into(), move |_| wal_writer.run(&queue))?;
             self.spawn("store-blocks".into(), |shared| {

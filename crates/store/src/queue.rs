@@ -73,10 +73,15 @@ impl<T> Queue<T> {
         }
     }
 
+    /// The size of the jobs that are yet to be written.
+    pub fn bytes(&self) -> usize {
+        let state = self.state.lock();
+        state.queued_bytes + state.taken_bytes
+    }
+
     /// Whether the writing thread is so far behind that optional work should be dropped.
     pub fn is_busy(&self) -> bool {
-        let state = self.state.lock();
-        state.queued_bytes + state.taken_bytes >= self.full_bytes / 2
+        self.bytes() >= self.full_bytes / 2
     }
 
     /// For how long the thread has been at its present work, which is a few megabytes at most.

@@ -53,6 +53,8 @@ pub struct Shared {
     pub report: Arc<dyn Fn(Completion) + Send + Sync>,
     /// The writing threads' queues.
     pub writers: Mutex<Vec<Arc<Queue<Job>>>>,
+    /// That of the vote log. A secondary has none.
+    pub log_queue: std::sync::OnceLock<Arc<Queue<Job>>>,
     /// The time that the log's syncs have taken since the last quick one.
     slow_for: Mutex<Duration>,
     page_cache: Arc<PageCache>,
@@ -112,6 +114,7 @@ impl Shared {
             nodes: Arc::new(nodes),
             report,
             writers: Mutex::default(),
+            log_queue: Default::default(),
             slow_for: Mutex::default(),
             page_cache,
             space_check: Mutex::default(),
@@ -133,10 +136,7 @@ impl Shared {
     }
 
     fn measure_room(&self) -> u64 {
-        let queued = self.kept.queued_bytes();
-        self.space()
-            .filter(|space| space.total > 0)
-            .map_or(u64::MAX, |space| space.room().saturating_sub(queued))
+        self.space().filter(|space| space.total > 0).map_or(u64::MAX, Space::room)
     }
 }
 
@@ -244,13 +244,17 @@ impl Disk for Shared {
         self.writers.lock().iter().any(|queue| queue.is_stuck())
     }
 
-    /// The space for content, unless the data folder's disk is nearer to being full. Copied nodes take their room once they are queued.
+    /// The space for content, unless the data folder's disk is nearer to being full. A write takes its room once it is queued.
     fn space(&self) -> Option<Space> {
-        let data = device::space_under(&self.folder).filter(|space| space.total > 0 && space.room() == 0);
+        let less = |space: Space, queued| Space { free: space.free.saturating_sub(queued), ..space };
+        // The log counts against both, which are usually one disk.
+        let logged = self.log_queue.get().map_or(0, |queue| queue.bytes() as u64);
+        let content = self.kept.folders.space().map(|it| less(it, logged + self.kept.queued_bytes()));
+        let data = device::space_under(&self.folder).map(|it| less(it, logged));
         let data =
-            data.map(|space| Space { free: space.free.saturating_sub(self.nodes.queued_bytes()), ..space });
+            data.filter(|it| it.total > 0 && it.room() == 0).map(|it| less(it, self.nodes.queued_bytes()));
         let left = |space: &Space| u128::from(space.free) * 1000 / u128::from(space.reserve().max(1));
-        data.into_iter().chain(self.kept.folders.space()).min_by_key(left)
+        data.into_iter().chain(content).min_by_key(left)
     }
 }
 
@@ -282,6 +286,19 @@ mod tests {
             shared.is_stalled()
         });
         assert_eq!(stalled, [false, false, false, false, true, false]);
+    }
+
+    #[test]
+    fn queued_writes_can_exhaust_a_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let shared = Shared::open(folder.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
+        let log = shared.log_queue.get_or_init(|| Arc::new(Queue::new()));
+        device::SPACE.set(Some(Space { free: 8 << 20, total: 200 << 20 }));
+        let bytes = Blob::from(vec![0; 2 << 20]);
+        shared.queue_chunk(ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) }, &bytes);
+        assert!(!shared.is_exhausted());
+        log.push(Job::Index, bytes.len(), false);
+        assert!(shared.is_exhausted());
     }
 
     #[test]

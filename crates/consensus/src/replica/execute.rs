@@ -147,6 +147,10 @@ impl Replica {
         }
         let origin = checked.orphan.origin;
         match checked.result {
+            // Rule X3. The blocks that were checked with this one may have taken the room.
+            Some(Ok(_))
+                if checked.orphan.supplier != self.me
+                    && !super::disk_room::takes(ctx, &checked.orphan.full_block) => {}
             Some(Ok(executed)) if parent_is_held => {
                 self.hold(ctx, checked.hash, checked.orphan.full_block, executed, origin.is_vouched());
             }
@@ -187,11 +191,7 @@ impl Replica {
         if *ctx.waits_for_checkpoint && !orphan.full_block.block.batch.entries.is_empty() {
             return None;
         }
-        // Rule X3. A failed write would stop the server, and only a server that runs can collect its garbage. We fall
-        // behind instead, and then copy the state without the content.
-        let disk = &ctx.context.disk;
-        let mut requests = orphan.full_block.block.batch.entries.iter().map(|entry| &entry.signed.request);
-        if disk.is_exhausted() && requests.any(keel_proof::Request::adds_a_name) {
+        if !super::disk_room::takes(ctx, &orphan.full_block) {
             return None;
         }
         self.rules_for(ctx, &orphan.full_block.block)

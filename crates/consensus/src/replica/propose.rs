@@ -130,6 +130,7 @@ impl Replica {
         let (parent, followers) = (proposer.tip, self.others().count().max(1));
         let spacing = proposer.spacing(ctx);
         let bytes = BLOCK_BYTES.min(ctx.context.uplink.block_bytes(spacing) / followers);
+        let bytes = bytes.min(super::disk_room::left(ctx).max(1) as usize);
         let room =
             Weights { all: proposer.window.room(), bytes: if *ctx.waits_for_checkpoint { 0 } else { bytes } };
         let (updates, weight) = self.take_updates(room, ctx.context.disk.is_exhausted());

@@ -483,6 +483,21 @@ fn small_files_do_not_take_the_last_of_a_members_disk() {
     }
 }
 
+/// One block, or one backlog of them, is far larger than the whole reserve.
+#[test]
+fn a_burst_of_small_files_does_not_take_the_last_of_a_members_disk() {
+    for member in servers(0..4) {
+        let mut sim = without_history(&[]);
+        sim.resize_disk(member, 4 * MB);
+        for nth in 0..200 {
+            let bytes = sim.rng.bytes(50_000).into();
+            sim.ask(1 + nth % 2, Ask::Save(sim.file(&format!("small-{nth}")), bytes, Condition::Always));
+        }
+        assert!(!sim.run_until(secs(30), |sim| sim.disk_used(member) >= 4 * MB), "s{member} has overflowed");
+        assert!(sim.disk_used(member) > 2 * MB);
+    }
+}
+
 /// No quorum has room for a small file, and one user keeps sending them.
 #[test]
 fn a_ring_deletes_while_too_many_members_have_no_space_for_small_files() {
