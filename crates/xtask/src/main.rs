@@ -17,6 +17,7 @@ mod python_package;
 mod spec;
 mod system;
 mod tools;
+mod tuned;
 
 use std::num::NonZero;
 use std::process::ExitCode;
@@ -86,7 +87,9 @@ enum Task {
         /// Only those of these bugs, such as G4b.
         ids: Vec<String>,
     },
-    /// Build a stripped binary, and pack it as a tarball, a Debian package and a Python wheel, in target/packages.
+    /// Build `keel` and `keel-lab` for release, guided by a profile of the lab's load, in target/tuned.
+    Tuned,
+    /// Build a stripped binary in that way, and pack it as a tarball, a Debian package and a Python wheel, in target/packages.
     Dist,
     /// Repeat the benchmarks that fit one machine, and draw their plots. It takes about 15 minutes, 32 cores and root.
     Bench(bench::Args),
@@ -132,6 +135,7 @@ fn perform(Arguments { built, task }: Arguments) -> anyhow::Result<()> {
         Task::Promises => build().and_then(|()| promises::check_briefly()),
         Task::Bugs { ids } => build().and_then(|()| python::show_bugs(&ids)),
         Task::Bench(args) => bench::command(&args),
+        Task::Tuned => tuned::make(),
         Task::Dist => dist::make(),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
         Task::Mutants { names, jobs } => mutants::try_all(&names, jobs),

@@ -24,7 +24,7 @@ pub fn install_oldest_fsspec() -> Result<PathBuf> {
 
 /// Returns a folder from which Python can import the package.
 pub fn lay_out() -> Result<PathBuf> {
-    let folder = dist::empty_folder(tools::folder("python-package")?)?;
+    let folder = tools::empty_folder(tools::folder("python-package")?)?;
     let (package, record) = (folder.join("keel"), folder.join("keel_store-0.dist-info"));
     run(Command::new("cp").args(["-RT", "crates/python/keel"]).arg(&package))?;
     symlink(tools::programs()?.join("libkeel_python.so"), package.join("_native.abi3.so"))?;

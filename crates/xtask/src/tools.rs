@@ -2,6 +2,7 @@
 
 use std::env;
 use std::ffi::OsString;
+use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -33,4 +34,12 @@ pub fn install_crate(pinned: &str) -> Result<PathBuf> {
     // On the path, so that cargo does not advise putting it there.
     run(install.env("PATH", path_with([root.join("bin")])?).env("CARGO_PROFILE_DEV_DEBUG", "false"))?;
     Ok(root.join("bin"))
+}
+
+pub fn empty_folder(folder: PathBuf) -> Result<PathBuf> {
+    if folder.exists() {
+        fs::remove_dir_all(&folder)?;
+    }
+    fs::create_dir_all(&folder)?;
+    Ok(folder)
 }

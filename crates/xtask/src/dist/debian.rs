@@ -6,8 +6,8 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-use super::files::{GLIBC, VERSION, copy_tree, output, write, write_program};
-use crate::command::{root, run};
+use super::files::{GLIBC, VERSION, copy_tree, write, write_program};
+use crate::command::{output, root, run};
 
 /// The systemd unit that `keel admin init` writes. The package's unit is made from the same template.
 const SERVER_UNIT: &str = include_str!("../../../cli/src/commands/admin/keel.service");

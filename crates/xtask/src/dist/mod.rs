@@ -1,4 +1,4 @@
-//! `cargo xtask dist`: one stripped binary, packed as a tarball, a Debian package and a Python wheel.
+//! `cargo xtask dist`: one stripped, profile-guided binary, packed as a tarball, a Debian package and a Python wheel.
 //!
 //! Each starts from the same tree of `bin/` and `share/`. docs/start/install.md says how each is installed.
 
@@ -8,14 +8,16 @@ mod wheel;
 
 use std::env::consts::ARCH;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use super::command::{root, run};
+use super::command::{output, root, run};
+use crate::tools::empty_folder;
+use crate::tuned::Recipe;
 use crate::{python, tools};
-use files::{GLIBC, VERSION, copy_tree, output, write, write_program};
+use files::{GLIBC, VERSION, copy_tree, write, write_program};
 
 const LARGEST_BINARY_BYTES: u64 = 42_000_000;
 
@@ -29,11 +31,12 @@ const COMPLETIONS: [(&str, &str); 3] = [
 pub fn make() -> Result<()> {
     let target = tools::programs()?.parent().context("xtask is in no build folder")?.to_owned();
     let tools = python::install("dist", Path::new("deploy/requirements.txt"))?;
-    let binary = build(&tools, &target)?;
+    let (out, work) = (empty_folder(target.join("packages"))?, empty_folder(target.join("packaging"))?);
+    Recipe::Packaged { zig: &tools, glibc: GLIBC }.build(&work)?;
+    let binary = work.join("keel");
     let bytes = fs::metadata(&binary)?.len();
     ensure!(bytes < LARGEST_BINARY_BYTES, "the binary has grown to {bytes} bytes");
 
-    let (out, work) = (empty_folder(target.join("packages"))?, empty_folder(target.join("packaging"))?);
     let name = format!("keel-{VERSION}-{ARCH}-linux");
     let tree = work.join(&name);
     lay_out(&binary, &tree)?;
@@ -57,15 +60,6 @@ pub fn make() -> Result<()> {
     Ok(())
 }
 
-/// Builds the binary with Zig's linker, which can link against an older C library than this machine's.
-fn build(tools: &Path, target: &Path) -> Result<PathBuf> {
-    let triple = format!("{ARCH}-unknown-linux-gnu");
-    let mut cargo = Command::new(tools.join("cargo-zigbuild"));
-    cargo.args("zigbuild --locked --package keel-cli --profile dist --target".split(' '));
-    run(cargo.arg(format!("{triple}.{GLIBC}")).env("PATH", tools::path_with([tools.to_owned()])?))?;
-    Ok(target.join(triple).join("dist/keel"))
-}
-
 /// Writes what belongs under a prefix such as `/usr`.
 fn lay_out(binary: &Path, tree: &Path) -> Result<()> {
     write_program(&tree.join("bin/keel"), fs::read(binary)?)?;
@@ -79,12 +73,4 @@ fn lay_out(binary: &Path, tree: &Path) -> Result<()> {
         write(&documents.join(name), fs::read(root().join(name))?)?;
     }
     Ok(())
-}
-
-pub fn empty_folder(folder: PathBuf) -> Result<PathBuf> {
-    if folder.exists() {
-        fs::remove_dir_all(&folder)?;
-    }
-    fs::create_dir_all(&folder)?;
-    Ok(folder)
 }

@@ -6,10 +6,9 @@ use std::process::Command;
 
 use anyhow::Result;
 
-use super::empty_folder;
 use super::files::{GLIBC, copy_tree};
 use crate::command::{root, run};
-use crate::tools::path_with;
+use crate::tools::{empty_folder, path_with};
 
 /// `data` in `pyproject.toml`.
 const DATA: &str = "target/wheel-data";
