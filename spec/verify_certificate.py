@@ -137,7 +137,11 @@ def read_body(text: str, kind: str, formats: tuple[str, ...]) -> bytes:
 def check_project(save_proof: SimpleNamespace, cluster: bytes) -> SimpleNamespace:
     """Step 1, but for its last lookup. Returns the project."""
     founding = save_proof.founding
-    founding_summary = founding.administrators.raw + H("keel/layout/1", founding.raw)
+    layout, catalog = H("keel/layout/1", founding.raw), next((plan for plan in founding.rings if plan.ring == 0), None)
+    sites = [server.site for server in founding.servers if server.role == 0]
+    if catalog and (catalog.ruleset or 0) >= 3 and len({site for site in sites if sites.count(site) > 1}) >= 4:
+        layout = H("keel/layout/2", layout + catalog.raw)
+    founding_summary = founding.administrators.raw + layout
     require(H("keel/founding/1", founding_summary) == cluster, "it is from another cluster")
 
     founders = {plan.ring: planned_committee(cluster, plan) for plan in founding.rings}
@@ -468,7 +472,13 @@ def check_proven_order(present, proven_order):
     appointments = [None, *map(order_digest, proven_order.rotations)]
     require(present.appointment in appointments, "the administrators were replaced")
     administrators = check_rotations(present, proven_order.founding_summary.administrators, proven_order.rotations)
-    check_order(present, administrators, proven_order.order)
+    order, command = proven_order.order, proven_order.order.command
+    if command.variant == "FoundingPolicy":
+        is_plain = (order.cluster, order.appointment, order.planned) == (cluster, None, 0) and not order.signatures
+        layout = H("keel/layout/2", command.document + command.catalog.raw)
+        require(is_plain and layout == proven_order.founding_summary.layout, "the cluster was not founded with this policy")
+    else:
+        check_order(present, administrators, order)
     named = [order.appointment for order in (*proven_order.rotations, proven_order.order)]
     skipped = 1 if proven_order.rotations else 0
     require(named[skipped:] == appointments[skipped:], "an order was signed under other administrators")
@@ -487,7 +497,11 @@ def first_published(order, variant):
 
 def check_decision(present, proven_order):
     """Returns the committee of the catalog that decided."""
-    policy, decision = first_published(proven_order.order, "Policy").record, proven_order.decision
+    order, decision = proven_order.order, proven_order.decision
+    if order.command.variant == "FoundingPolicy":
+        policy = SimpleNamespace(catalog=planned_committee(order.cluster, order.command.catalog), paused=False)
+    else:
+        policy = first_published(order, "Policy").record
     command = decision.command
     require(policy.catalog.appointment == proven_order.order.appointment, "the policy has lapsed")
     require(len(proven_order.raw) <= 49152, "a proven order with a decision is too large")

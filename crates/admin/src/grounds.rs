@@ -208,6 +208,7 @@ impl Grounds {
             | Command::Split(_)
             | Command::SetOwner(_)
             | Command::MoveAnchor(_)
+            | Command::FoundingPolicy { .. }
             | Command::ConfirmPlainProjects { .. }
             | Command::SetCap(_) => Ok(()),
         }

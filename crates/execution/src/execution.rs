@@ -238,7 +238,10 @@ impl Execution {
         }
         self.state.set_outcome(&key, outcome)?;
         self.outcomes.push((key, outcome));
-        self.updates += u64::from(is_file_update(&request.op) && outcome.is_applied());
+        if is_file_update(&request.op) && outcome.is_applied() {
+            self.updates += 1;
+            self.sample_update(self.parent.updates.wrapping_add(self.updates), &request.key)?;
+        }
         self.weight += weight_in_a_batch(entry);
         self.bytes +=
             encoded_size(entry) + request.inline_content().map_or(0, |content| content.size as usize);

@@ -3,14 +3,22 @@
 //! The split is a handover with two successors, which begin with the same state. So both halves carry on the ring's
 //! height, outcomes and rights.
 
-use keel_proof::balance::Policy;
+use keel_proof::balance::Reason;
 use keel_proof::map::MissingNode;
+use keel_proof::state::Note;
 use keel_proof::{Command, Key, KeyRange, ProvenOrder, Refusal, Request, RingId, Ruleset, Split};
 
 use crate::execution::{Execution, Step, require};
 
 /// How many map entries of the other half are dropped each second, which is a few milliseconds of work.
 const SHED_STEPS: usize = 2048;
+
+/// A ring remembers where one in so many of its updates fell, for the latest so many of those.
+const SAMPLED_ONE_IN: u64 = 32;
+const SAMPLES: usize = 96;
+
+/// A split that would leave one half with less than one in so many of the updates relieves nobody.
+const LEAST_SHARE_ONE_IN: usize = 6;
 
 impl Execution {
     pub(crate) fn split(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
@@ -32,17 +40,42 @@ impl Execution {
         Ok(())
     }
 
-    /// Rule S6. Everyone can read a ring's range, so a boundary among a project's files needs leave to show it.
+    /// Rule S8. Of a path, this keeps only the first character.
+    pub(crate) fn sample_update(&mut self, number: u64, key: &Key) -> Result<(), MissingNode> {
+        if !number.is_multiple_of(SAMPLED_ONE_IN) || !self.follows(Ruleset::FOURTH) {
+            return Ok(());
+        }
+        let mut samples: Vec<Key> = self.state.note(Note::Updates)?.unwrap_or_default();
+        samples.truncate(SAMPLES - 1);
+        samples.insert(0, initial_of(key));
+        self.state.set_note(Note::Updates, &samples)
+    }
+
+    /// Rule S6. Everyone can read a ring's range, so a boundary of more than one character needs leave to show it.
     fn choose_boundary(&self, split: &Split, proven_order: &ProvenOrder) -> Result<Option<Key>, MissingNode> {
         let range = &self.rules.committee.range;
+        let reason = proven_order.reason(split.ring).filter(|_| self.follows(Ruleset::FOURTH));
+        if reason == Some(Reason::TooBusy) {
+            let mut samples: Vec<Key> = self.state.note(Note::Updates)?.unwrap_or_default();
+            samples.retain(|key| range.contains(key) || *key == initial_of(&range.start));
+            if let Some(boundary) = middle_of(samples) {
+                return Ok(Some(boundary));
+            }
+        }
         let Some(middle) = self.state.middle(range)? else { return Ok(None) };
-        let policy = Policy::published_by(&proven_order.order.command);
-        let may_show = policy.map_or(split.by_name, |policy| policy.limits.split_by_name)
-            || self.ledger(middle.project)?.settings.split_by_name;
+        let may_show =
+            proven_order.order.policy().map_or(split.by_name, |policy| policy.limits.split_by_name)
+                || self.ledger(middle.project)?.settings.split_by_name;
         if middle.path.is_empty() || may_show || !self.follows(Ruleset::SECOND) {
             return Ok(Some(middle));
         }
-        self.state.middle_between_projects(range)
+        let between_projects = self.state.middle_between_projects(range)?;
+        if between_projects.is_some() || reason != Some(Reason::TooLarge) {
+            return Ok(between_projects);
+        }
+        let lower = self.state.middle(&KeyRange { start: range.start.clone(), end: middle.clone() })?;
+        let upper = self.state.middle(&KeyRange { start: middle.clone(), end: range.end.clone() })?;
+        Ok(middle_of(lower.iter().chain([&middle]).chain(&upper).map(initial_of).collect()))
     }
 
     /// Drops some of the map entries that lie outside the ring's range since a split.
@@ -53,4 +86,35 @@ impl Execution {
         }
         self.state.shed(&committee.range, SHED_STEPS, committee.ruleset)
     }
+}
+
+fn initial_of(key: &Key) -> Key {
+    Key::new(key.project, String::from_iter(key.path.chars().take(1)))
+}
+
+/// The boundary that divides these [initials](initial_of) most evenly. One between two projects is preferred, if it gives
+/// each half a third.
+fn middle_of(mut samples: Vec<Key>) -> Option<Key> {
+    samples.sort();
+    let count = samples.len();
+    let smaller_half = |at: usize| at.min(count - at);
+    let keeps_projects = |at: usize| samples[at - 1].project != samples[at].project;
+    let cuts = (1..count)
+        .filter(|at| samples[at - 1] != samples[*at] && smaller_half(*at) * LEAST_SHARE_ONE_IN >= count);
+    let at =
+        cuts.max_by_key(|at| (keeps_projects(*at) && smaller_half(*at) * 3 >= count, smaller_half(*at)))?;
+    let (below, above) = (&samples[at - 1], &samples[at]);
+    if keeps_projects(at) {
+        return Some(Key::new(above.project, ""));
+    }
+    Some(Key::new(above.project, roundest(below.path.chars().next()?, above.path.chars().next()?)))
+}
+
+/// The character after `below`, and up to `above`, whose number ends in the most zero bits. So it shows as little of either
+/// as it can.
+fn roundest(below: char, above: char) -> char {
+    let differing_bit = (u32::from(below) ^ u32::from(above)).ilog2();
+    let round = char::from_u32(u32::from(above) >> differing_bit << differing_bit);
+    // A boundary is shown to people, and must be a name that a file could have.
+    round.filter(|it| it.is_alphanumeric()).unwrap_or(above)
 }

@@ -1,4 +1,4 @@
-//! Runs the [`Balancer`] on a member of the catalog, once the administrators have signed a policy.
+//! Runs the [`Balancer`] on a member of the catalog, once there is a policy.
 //!
 //! The balancer has a thread of its own, since it verifies every ring's certificates, and no vote may wait for
 //! that.
@@ -62,7 +62,7 @@ async fn run(identity: SecretKey, site: SiteId, mut directory: watch::Receiver<A
             policy = directory.borrow_and_update().policy.clone().unwrap_or(policy);
             // A new policy may have a shorter period.
             tokio::select! {
-                () = sleep_until(began + policy.limits.period()) => break,
+                () = sleep_until(began + balancer.spacing(&policy)) => break,
                 Ok(()) = directory.changed() => {}
             }
         }

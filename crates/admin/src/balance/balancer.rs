@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, join3};
+use futures_util::future::{join, join_all};
 use keel_client::{Pick, Recency, User};
 use keel_proof::balance::{Change, Decision, Policy, Status};
 use keel_proof::catalog::{Record, decision_key, in_runs, policy_order_key};
-use keel_proof::{Command, Epoch, Op, Order, ProvenOrder, RingId};
+use keel_proof::{Command, Epoch, Op, Order, ProvenOrder, RingId, Ruleset, Time};
 use keel_wire::admin::Instruction;
 
 use super::{Observer, decisions};
@@ -21,18 +21,29 @@ use crate::{Error, Operator, Remote, RingSurvey, Survey, Transport};
 const SHOWN_AT_ONCE: usize = 64;
 /// How long a round waits for each of those requests.
 const SHOW_PATIENCE: Duration = Duration::from_secs(2);
+/// Rounds are brisk for this many periods after a decision. A move that takes longer is copying, and needs no haste.
+const BRISK_PERIODS: u32 = 3;
+/// A survey costs its member time for each primary. So a round waits this long for each, up to a limit.
+const WAIT_FOR_EACH_PRIMARY: Duration = Duration::from_millis(40);
+const LONGEST_WAIT_FOR_PRIMARIES: Duration = Duration::from_secs(8);
 
 pub struct Balancer {
     operator: Operator<Remote>,
     observer: Observer,
     /// The newest epoch of the catalog that this job has shown to each ring.
     shown: BTreeMap<RingId, Epoch>,
+    last_decided: Time,
 }
 
 impl Balancer {
     /// The user's key is the server's identity.
     pub fn new(user: User) -> Self {
-        Self { operator: Operator::remote(user), observer: Observer::default(), shown: BTreeMap::new() }
+        Self {
+            operator: Operator::remote(user),
+            observer: Observer::default(),
+            shown: BTreeMap::new(),
+            last_decided: Time(0),
+        }
     }
 
     /// How long this server waits before its first round, so that the catalog's members take turns.
@@ -42,7 +53,19 @@ impl Balancer {
         policy.limits.period() * place as u32 / members.len().max(1) as u32
     }
 
-    /// One round, to be run once in each of the policy's periods. A round that fails leaves nothing to clean up.
+    /// The time from the start of one round to that of the next.
+    pub fn spacing(&self, policy: &Policy) -> Duration {
+        let (period, operator) = (policy.limits.period(), &self.operator);
+        let takes_brisk_reports =
+            operator.user().client().committee(RingId::CATALOG).ruleset >= Ruleset::FOURTH;
+        if takes_brisk_reports && operator.transport.now().since(self.last_decided) < period * BRISK_PERIODS {
+            return policy.limits.brisk_period();
+        }
+        let for_primaries = WAIT_FOR_EACH_PRIMARY * operator.directory.primaries().count() as u32;
+        period.max(for_primaries.min(LONGEST_WAIT_FOR_PRIMARIES))
+    }
+
+    /// One round. A round that fails leaves nothing to clean up.
     pub async fn round(&mut self) -> Result<(), Error> {
         self.operator.user().client().refresh_layout().await?;
         self.operator.take_directory_of_client();
@@ -57,14 +80,20 @@ impl Balancer {
         );
         let (survey, holdings) = join(operator.survey(), operator.holdings(&primaries)).await;
         let observation = self.observer.observe(&operator.directory, (asked, &survey), &holdings);
-        let (reported, carried, shown) = join3(
-            operator.transport.submit(Op::Observe(Box::new(observation))),
-            self.carry_out(policy, &survey),
-            self.show_catalog(catalog.epoch, &survey),
-        )
-        .await;
+        let report_and_carry_out = async {
+            let reported = operator.transport.submit(Op::Observe(Box::new(observation))).await;
+            // Our own report may have led to a decision.
+            let all = decisions(user, Recency::NEVER_BACKWARD).await?;
+            let carried = self.carry_out(policy, &survey, &all).await;
+            Ok::<_, Error>((all, carried.and(reported.map_err(Error::from))))
+        };
+        let (done, shown) = join(report_and_carry_out, self.show_catalog(catalog.epoch, &survey)).await;
         self.shown.extend(shown.into_iter().map(|ring| (ring, catalog.epoch)));
-        carried.and(reported.map_err(Error::from))
+        let (all, result) = done?;
+        let now = self.operator.transport.now();
+        self.last_decided =
+            all.iter().map(|it| it.time).filter(|time| *time <= now).max().unwrap_or_default();
+        result
     }
 
     /// Sends the catalog's epoch chain to the rings. A ring accepts decisions that are signed with the keys of any
@@ -88,13 +117,15 @@ impl Balancer {
         join_all(due.map(show)).await.into_iter().flatten().collect()
     }
 
-    async fn carry_out(&self, policy: &Policy, survey: &Survey) -> Result<(), Error> {
-        let all = decisions(self.operator.user(), Recency::NEVER_BACKWARD).await?;
-        let open = all.into_iter().filter(|decision| decision.status == Status::Open && !policy.paused);
-        join_all(open.map(|decision| self.hand_out(survey, decision))).await.into_iter().collect()
+    async fn carry_out(&self, policy: &Policy, survey: &Survey, all: &[Decision]) -> Result<(), Error> {
+        let open = all.iter().filter(|decision| decision.status == Status::Open && !policy.paused);
+        join_all(open.map(|decision| self.hand_out(survey, decision.change.clone())))
+            .await
+            .into_iter()
+            .collect()
     }
 
-    async fn hand_out(&self, survey: &Survey, Decision { change, .. }: Decision) -> Result<(), Error> {
+    async fn hand_out(&self, survey: &Survey, change: Change) -> Result<(), Error> {
         let (ring, now) = (change.ring(), self.operator.transport.now());
         let Some(surveyed) = survey.rings.get(&ring) else { return Ok(()) };
         let committee = surveyed.committee();
@@ -103,6 +134,8 @@ impl Balancer {
             Change::Seat(member_change) if member_change.applies_to(committee, now) => {
                 member_change.joiners().map(|joiner| joiner.server).collect()
             }
+            // The ring's own members would wait some seconds with this, and the next step waits for it.
+            _ if surveyed.has_certified() => return self.operator.announce(surveyed).await.map(drop),
             _ => return Ok(()),
         };
         let proven_order = self.proven_order(surveyed, change).await?;
@@ -121,7 +154,7 @@ impl Balancer {
         let found = user.stat(&policy_order_key(), Pick::Latest, Recency::NEVER_BACKWARD).await?.value;
         let order = match found.and_then(|version| Record::from_metadata(&version.metadata)) {
             Some(Record::PolicyOrder(order)) => borsh::from_slice::<Order>(&order).ok(),
-            _ => None,
+            _ => self.operator.directory.founding.policy_order(),
         };
         let order = order.ok_or_else(|| Error::Signing("the catalog has no signed policy".into()))?;
         let answer = user.prove(decision_key(change.ring()), Recency::NEVER_BACKWARD).await?.answer;

@@ -14,8 +14,7 @@ pub use observer::Observer;
 
 /// A policy with these limits that excepts no server. The client must have read the catalog.
 pub fn new_policy(client: &Client, limits: Limits) -> Policy {
-    let catalog = (*client.committee(RingId::CATALOG)).clone();
-    Policy { catalog, paused: false, limits, except: Default::default() }
+    Policy::new((*client.committee(RingId::CATALOG)).clone(), limits)
 }
 
 /// The catalog's latest decision about each ring, the oldest first.

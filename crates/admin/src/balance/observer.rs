@@ -44,8 +44,8 @@ impl Observer {
         let free = |server: &ServerId| {
             Some((*server, holdings.get(server)?.0.space.map_or(u64::MAX, |space| space.free)))
         };
-        // Missing votes are not enough, since a lying leader can send a member nothing to vote for. A wrong clock is the
-        // server's own word.
+        // Missing votes in one ring are not enough, since a lying leader can send a member nothing to vote for. A wrong clock
+        // is the server's own word.
         let cannot_vote = |server: ServerId| {
             let is_off = |(held, took): &(Holdings, Duration)| {
                 !(asked - CLOCK_TOLERANCE..=asked + *took + CLOCK_TOLERANCE).contains(&held.clock)
@@ -59,7 +59,9 @@ impl Observer {
             silent: directory
                 .primaries()
                 .map(|server| server.id)
-                .filter(|id| survey.is_silent(*id) || cannot_vote(*id))
+                .filter(|id| {
+                    survey.is_silent(*id) || cannot_vote(*id) || survey.votes_for_no_honest_leader(*id)
+                })
                 .collect(),
             long_histories: BTreeSet::new(),
         }
@@ -87,9 +89,24 @@ impl Survey {
         let mut rings = self.rings.values().filter(|ring| ring.committee().member(server).is_ok()).peekable();
         !self.voting.contains_key(&server) && (rings.peek().is_none() || rings.any(is_missed))
     }
+
+    /// Whether a server's votes are missed under f+1 leaders who sit in one ring, so that one of those is honest.
+    fn votes_for_no_honest_leader(&self, server: ServerId) -> bool {
+        let missing = Vec::from_iter(self.rings.values().filter(|ring| ring.is_absent(server)));
+        let leaders = BTreeSet::from_iter(missing.iter().filter_map(|ring| ring.certified_leader()));
+        missing.iter().map(|ring| ring.committee()).any(|committee| {
+            committee.servers().filter(|member| leaders.contains(member)).count() > committee.faults()
+        })
+    }
 }
 
 impl RingSurvey {
+    /// The leader under whom the ring's newest certificate was made.
+    fn certified_leader(&self) -> Option<ServerId> {
+        let certificate = self.certificate().filter(|it| it.header.epoch == self.committee().epoch)?;
+        Some(self.committee().leader(certificate.view).server)
+    }
+
     /// The ring's count of updates, from the certificate of the member that is (f+1)th furthest ahead. A liar could
     /// otherwise distort the rate, by showing an unusually new or old certificate.
     fn certified_updates(&self) -> Option<u64> {

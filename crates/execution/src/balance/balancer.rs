@@ -11,6 +11,7 @@ use keel_proof::{
 };
 
 use super::agreed::Agreed;
+use super::placing::Placing;
 use super::plan::Plan;
 
 /// Extra lifetime for a report. A survey waits some seconds for a server that does not answer, and the report may
@@ -48,6 +49,9 @@ pub struct Balancer {
     pub(super) servers: BTreeMap<ServerId, ServerHistory>,
     /// The decisions that are being carried out. A ring has at most one.
     pub(super) open: BTreeMap<RingId, Decision>,
+    /// It has a note of its own, which earlier rules lack.
+    #[borsh(skip)]
+    pub(super) placing: Placing,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -150,6 +154,10 @@ impl RingHistory {
         Load { updates_per_s: (self.rate / 1000) as u32, bytes: self.bytes }
     }
 
+    pub fn is_measured(&self) -> bool {
+        self.measured.at_all
+    }
+
     /// By how many updates a second [`Self::load`] may be off, because the rate comes in surges.
     pub fn doubt(&self) -> u32 {
         (self.measured.swing / 1000) as u32
@@ -208,11 +216,20 @@ impl Balancer {
         let mut decisions = self.close_decisions(situation, &committees, &agreed);
         for committee in committees.values() {
             let history = self.rings.entry(committee.ring).or_default();
-            agreed.load(committee).into_iter().for_each(|load| history.take_in(load, elapsed, situation));
             history.resting.retain(|_, until| now < *until);
+            let Some(load) = agreed.load(committee) else { continue };
+            history.take_in(load, elapsed, situation);
+            if catalog.ruleset >= Ruleset::FOURTH {
+                let troughs = self.placing.troughs.entry(committee.ring).or_default();
+                troughs.take_in(load.updates_per_s, now, policy.limits.period() * SURGE_PERIODS);
+                // A load that has lasted is believed at once.
+                history.rate = history.rate.max(u64::from(troughs.lasting()) * 1000);
+            }
         }
         if !policy.paused {
-            for decision in Plan::new(situation, &committees, &agreed, self).decide() {
+            let (new, destinations) = Plan::new(situation, &committees, &agreed, self).decide();
+            self.placing.destinations = destinations;
+            for decision in new {
                 self.open.insert(decision.change.ring(), decision.clone());
                 decisions.push(decision);
             }
@@ -278,7 +295,11 @@ impl Balancer {
         (history.rate, history.bytes) = (history.rate / 2, history.bytes / 2);
         history.measured = Measured { at_all: false, swing: history.measured.swing / 2 };
         let upper = history.clone();
-        self.rings.insert(split.ring.child_ring(&split.range), upper);
+        let child = split.ring.child_ring(&split.range);
+        self.rings.insert(child, upper);
+        if let Some(half) = self.placing.troughs.get(&split.ring).map(|troughs| troughs.halved()) {
+            self.placing.troughs.extend([(split.ring, half.clone()), (child, half)]);
+        }
         Status::Done
     }
 
@@ -300,6 +321,7 @@ impl Balancer {
         }
         let was_overtaken = !member_change.is_for(committee);
         if was_overtaken || joiner_is_dead {
+            self.placing.destinations.remove(&member_change.ring);
             return Status::Abandoned;
         }
         if now <= member_change.expires {
@@ -324,6 +346,13 @@ impl Balancer {
             Change::Seat(change) => now <= change.expires && change.joiners().any(|it| it.server == server),
             Change::Split(_) => false,
         })
+    }
+
+    /// The updates a second that the ring has had on average, as far as it has kept them up for [`SURGE_PERIODS`].
+    pub(super) fn lasting_rate(&self, ring: RingId) -> u32 {
+        let history = &self.rings[&ring];
+        let kept_up = self.placing.troughs.get(&ring).map_or(0, |troughs| troughs.lasting());
+        kept_up.min(history.load().updates_per_s)
     }
 
     pub(super) fn is_dead(&self, server: ServerId) -> bool {

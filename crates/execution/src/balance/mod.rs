@@ -6,18 +6,19 @@
 //! argument.
 //!
 //! 1. `agreed` reduces the reports to figures that f liars cannot push outside the range of the honest ones.
-//! 2. `balancer` remembers loads, silences and open decisions, and closes the decisions that have ended.
-//! 3. `plan` replaces dead servers, splits the rings that are over a limit, and evens out the load within each
-//!    site.
+//! 2. `balancer` remembers loads, silences and open decisions, and closes the decisions that have ended. `placing`
+//!    remembers which load has lasted, and where rings are moving to.
+//! 3. `plan` replaces dead servers, splits the rings that are over a limit, and moves whole rings to other groups.
 
 mod agreed;
 mod balancer;
+mod placing;
 mod plan;
 
 use keel_proof::balance::{OBSERVED_RINGS, Observation, Policy};
 use keel_proof::catalog::{Record, policy_key};
 use keel_proof::state::Note;
-use keel_proof::{Refusal, Request, RequestId, RingId, Time};
+use keel_proof::{Refusal, Request, RequestId, RingId, Ruleset, Time};
 
 pub use balancer::{Balancer, Situation};
 
@@ -33,14 +34,18 @@ impl Execution {
             catalog.ring == RingId::CATALOG && observation.rings.len() <= OBSERVED_RINGS,
             Refusal::Invalid,
         )?;
-        let Some(Record::Policy(policy)) = self.record(&policy_key())? else {
-            return Err(Refusal::Outdated.into());
+        let policy = match self.record(&policy_key())? {
+            Some(Record::Policy(policy)) => Some(*policy),
+            _ => self.rules.directory.founding.policy_order().and_then(|order| order.policy()),
         };
+        let policy = policy.ok_or(Refusal::Outdated)?;
         // A policy is valid only while the administrators who signed it are in office.
         require(policy.catalog.appointment == catalog.appointment, Refusal::Outdated)?;
         // Limit the rate of reports, since each one makes every member run the planner.
         let last = self.observation(note)?;
-        let is_due = last.is_none_or(|(time, _)| self.time.since(time) >= policy.limits.period() / 2);
+        let period =
+            if self.follows(Ruleset::FOURTH) { policy.limits.brisk_period() } else { policy.limits.period() };
+        let is_due = last.is_none_or(|(time, _)| self.time.since(time) >= period / 2);
         require(is_due, Refusal::Outdated)?;
         self.state.set_note(note, &(self.time, observation))?;
         self.balance(id, request, &policy)
@@ -58,9 +63,13 @@ impl Execution {
         }
         let directory = self.published_directory()?;
         let mut balancer: Balancer = self.state.note(Note::Balancer)?.unwrap_or_default();
+        balancer.placing = self.state.note(Note::Placing)?.unwrap_or_default();
         let situation = Situation { directory: &directory, catalog: &catalog, policy, now: self.time };
         for decision in balancer.step(situation, &observations) {
             self.publish(id, request, &Record::Decision(Box::new(decision)))?;
+        }
+        if self.follows(Ruleset::FOURTH) {
+            self.state.set_note(Note::Placing, &balancer.placing)?;
         }
         Ok(self.state.set_note(Note::Balancer, &balancer)?)
     }

@@ -39,6 +39,8 @@ struct Model {
     /// These members of the catalog are alive, but their reports do not arrive.
     censored: BTreeSet<ServerId>,
     full: BTreeSet<ServerId>,
+    /// What the others have free.
+    free_bytes: u64,
     long_histories: BTreeSet<ServerId>,
     /// These never take a seat that they are given.
     unwilling: BTreeSet<ServerId>,
@@ -91,6 +93,7 @@ impl Model {
             cut_off_from_one: BTreeSet::new(),
             censored: BTreeSet::new(),
             full: BTreeSet::new(),
+            free_bytes: 1 << 50,
             long_histories: BTreeSet::new(),
             unwilling: BTreeSet::new(),
             has_hot_file: false,
@@ -166,7 +169,8 @@ impl Model {
             false => self.dead.contains(server) || has_broken_link && self.cut_off_from_one.contains(server),
         };
         let (silent, heard): (BTreeSet<_>, _) = self.directory.servers.keys().copied().partition(is_silent);
-        let free = |server| (server, if self.full.contains(&server) && !is_liar { 0 } else { 1 << 50 });
+        let free =
+            |server| (server, if self.full.contains(&server) && !is_liar { 0 } else { self.free_bytes });
         let rings = self.committees.iter().map(measure).collect();
         let is_long = |server: &ServerId| self.long_histories.contains(server) != is_liar;
         let long_histories = self.directory.servers.keys().copied().filter(is_long).collect();
@@ -254,16 +258,20 @@ impl Model {
         self.committees.values().filter(|committee| committee.member(server).is_ok()).map(work).collect()
     }
 
-    /// A seat that would close a wide gap between two servers of a site, as rule B5 defines that. The margins of a
-    /// tenth allow for the noise in the reports.
-    fn missed_move(&self) -> Option<(ServerId, ServerId, u32)> {
-        let servers = || self.directory.servers.values();
-        let pairs = servers().flat_map(|a| servers().filter(|b| a.site == b.site).map(|b| (a.id, b.id)));
-        pairs.into_iter().find_map(|(busier, other)| {
-            let [high, low] = [busier, other].map(|server| self.work_of_seats(server).iter().sum::<u32>());
-            let gap = high.checked_sub(low).filter(|gap| *gap * 10 >= (high / 8).max(500) * 11)?;
-            let helpful = gap / 8 * 11 / 10..=gap / 4 * 3 * 9 / 10;
-            Some((busier, other, self.work_of_seats(busier).into_iter().find(|it| helpful.contains(it))?))
+    /// A ring and a group, if moving it there would close a wide gap, as rule B5 defines that. The margins of a tenth allow
+    /// for the noise in the reports.
+    fn missed_move(&self) -> Option<(RingId, u32)> {
+        let groups = 0..self.directory.servers.len() as u32 / SITES;
+        let moves = self.rates.keys().flat_map(|ring| groups.clone().map(move |group| (*ring, group)));
+        moves.into_iter().find(|(ring, group)| {
+            let committee = &self.committees[ring];
+            let work = |server| self.work_of_seats(server).iter().sum::<u32>();
+            let high: u32 = committee.servers().map(work).sum();
+            let low: u32 = committee.servers().map(|it| work(ServerId(it.0 % SITES + group * SITES))).sum();
+            let seats = committee.members.len() as u32;
+            let gap = high.checked_sub(low).filter(|gap| *gap * 10 >= (high / 8).max(500 * seats) * 11);
+            let moved = 20 * seats + self.rates[ring] * (seats + 1);
+            gap.is_some_and(|gap| (gap / 8 * 11 / 10..=gap / 4 * 3 * 9 / 10).contains(&moved))
         })
     }
 
@@ -587,4 +595,69 @@ fn nothing_is_decided_during_a_pause() {
     model.policy.paused = false;
     model.run(1);
     assert_ne!(model.decided, []);
+}
+
+/// How many groups have a seat in a ring with updates. No ring may have seats in two.
+fn groups_in_use(model: &Model) -> usize {
+    let mut groups = BTreeSet::new();
+    for committee in model.committees.values() {
+        let own = BTreeSet::from_iter(committee.servers().map(|server| server.0 / SITES));
+        assert_eq!(own.len(), 1, "ring {} is in several groups", committee.ring);
+        if model.rates.get(&committee.ring).is_some_and(|rate| *rate > 0) {
+            groups.extend(own);
+        }
+    }
+    groups.len()
+}
+
+#[test]
+fn one_group_fills_before_the_next_and_rings_move_whole() {
+    let mut model = Model::new(4, 0);
+    for (rate, groups) in [(230, 1), (300, 2), (450, 3), (900, 4)] {
+        model.rates = (0..8).map(|home| (model.ring_at(home), rate)).collect();
+        model.run(20);
+        assert_eq!(groups_in_use(&model), groups, "at {rate} updates a second in each ring");
+    }
+}
+
+#[test]
+fn a_cluster_of_one_group_stays_calm_under_any_load() {
+    let mut model = Model::new(1, 0);
+    model.rates.insert(model.ring_at(3), 30_000);
+    model.sizes.insert(model.ring_at(4), 1 << 45);
+    model.run(20);
+    assert_eq!(model.decided, []);
+}
+
+#[test]
+fn a_short_surge_does_nothing_to_a_ring_that_is_already_busy() {
+    for surge in [2400, 4000, 4600] {
+        let mut model = Model::new(2, 0);
+        for _ in 0..4 {
+            model.rates.insert(model.ring_at(3), 1400);
+            model.run(8);
+            model.rates.insert(model.ring_at(3), surge);
+            model.run_periods(3);
+        }
+        assert_eq!(model.decided, [], "a surge to {surge}");
+    }
+}
+
+#[test]
+fn a_load_that_has_lasted_is_believed_at_once() {
+    let mut model = Model::new(2, 0);
+    model.run(5);
+    model.rates.insert(model.ring_at(3), 2500);
+    model.run_periods(4);
+    assert_eq!(model.decided.first().map(|it| it.reason), Some(Reason::TooBusy));
+}
+
+#[test]
+fn data_moves_on_to_the_next_group_before_small_disks_fill() {
+    let mut model = Model::new(2, 0);
+    model.free_bytes = 600 << 30;
+    model.sizes = (0..8).map(|home| (model.ring_at(home), 50 << 30)).collect();
+    model.run(20);
+    let moved = model.sizes.keys().filter(|ring| model.committees[ring].members[0].server.0 >= SITES);
+    assert!((3..=4).contains(&moved.count()));
 }

@@ -99,6 +99,10 @@ impl Ring {
             servers: Vec::new(),
             rings: [0, 1].map(|ring| RingPlan { ruleset, ..plan(ring) }).into(),
         };
+        Self::founded(founding, ring)
+    }
+
+    pub fn founded(founding: Founding, ring: RingId) -> Self {
         let (directory, nodes) =
             (Arc::new(Directory::new(founding).unwrap()), Arc::new(MemoryNodes::default()));
         let rules =

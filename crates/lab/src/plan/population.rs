@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
+use keel_proof::balance::Limits;
 use keel_proof::{Directory, ProjectId, RingId, SecretKey, SiteId};
 
 use super::{FileId, Setup};
@@ -169,12 +170,24 @@ impl Project {
     /// A project with no files and no team, in the ring that `keel project create` would choose.
     pub fn empty(setup: &Setup, directory: &Directory, name: String, home: usize) -> Result<Self> {
         let f = setup.workload.faults_tolerated;
-        let ring = directory.ring_for(&name, SiteId(home as u16), f as u8);
+        let ring = directory.ring_among(groups_in_use(setup, directory), &name, SiteId(home as u16), f as u8);
         let ring = ring.with_context(|| format!("faults_tolerated: the cluster has no rings of f = {f}"))?;
         let owner = setup.key(&format!("owner of {name}"), 0);
         let id = ProjectId::new(ring, &name, &owner.public(), 0);
         Ok(Self { name, id, home, ring, owner, files: 0, lab: home, team: Vec::new() })
     }
+}
+
+/// A run starts as a cluster that has long had the load of its warm-up, over as many groups as balancing uses for that.
+fn groups_in_use(setup: &Setup, directory: &Directory) -> usize {
+    if directory.policy.is_none() {
+        return usize::MAX;
+    }
+    let steady =
+        setup.workload.traffic.iter().filter(|stream| stream.op.is_update() && stream.from_s.is_none());
+    let updates_per_s: f64 = steady.map(|stream| stream.per_s).sum();
+    let limit = setup.workload.balance.unwrap_or_default().limits().ring_updates_per_s;
+    Limits::groups_for((updates_per_s * 1000.0 / f64::from(limit)) as u64)
 }
 
 pub(super) fn site_weight(setup: &Setup, site: usize) -> f64 {

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use super::decision::DecisionProof;
 use crate::catalog::Record;
 use crate::{Command, Committee, Epoch, Invalid, MemberChange, RingId, ServerId, Split, Time, extension};
-use crate::{Ruleset, Server, SiteId};
+use crate::{Order, Ruleset, Server, SiteId};
 
 /// The most rings in one [`Observation`], which must fit in a request.
 pub const OBSERVED_RINGS: usize = 1024;
@@ -31,7 +31,7 @@ pub struct Policy {
 pub struct Limits {
     /// How often each member of the catalog measures the cluster.
     pub period_s: u32,
-    /// A ring that applies more updates a second than this is split.
+    /// A ring that applies more updates a second than this is split. One group takes as many before the next is used.
     pub ring_updates_per_s: u32,
     /// A ring whose versions take more bytes than this is split.
     pub ring_bytes: u64,
@@ -137,7 +137,7 @@ pub enum Status {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            period_s: 10,
+            period_s: 3,
             ring_updates_per_s: 2000,
             ring_bytes: 1_000_000_000_000,
             most_rings: OBSERVED_RINGS as u32,
@@ -152,6 +152,21 @@ impl Default for Limits {
 impl Limits {
     pub fn period(&self) -> Duration {
         Duration::from_secs(self.period_s.into())
+    }
+
+    /// The period while a ring is being split or moved, since each step waits for new reports.
+    pub fn brisk_period(&self) -> Duration {
+        self.period() / 5
+    }
+
+    /// How many groups a load is spread over. It is given in thousandths of what one group takes before the next is used.
+    /// Beyond that, each group gets two thirds of as much, so that a little growth moves nothing.
+    pub fn groups_for(thousandths: u64) -> usize {
+        if thousandths <= 1000 {
+            1
+        } else {
+            (thousandths.saturating_mul(3).div_ceil(2000)).min(1 << 16) as usize
+        }
     }
 
     pub fn rest(&self) -> Duration {
@@ -180,6 +195,11 @@ impl Limits {
 }
 
 impl Policy {
+    /// One that is not paused, and excepts no server.
+    pub fn new(catalog: Committee, limits: Limits) -> Self {
+        Self { catalog, paused: false, limits, except: BTreeSet::new() }
+    }
+
     /// No server has such an id: the founders' count from 0, and later ones have their highest bit set.
     pub fn whole_site(site: SiteId) -> ServerId {
         ServerId(0x7fff_0000 | u32::from(site.0))
@@ -196,6 +216,18 @@ impl Policy {
         records
             .iter()
             .find_map(|(_, record)| if let Record::Policy(policy) = record { Some(&**policy) } else { None })
+    }
+}
+
+impl Order {
+    /// The policy that this order publishes or stands for, if any.
+    pub fn policy(&self) -> Option<Policy> {
+        match &self.command {
+            Command::FoundingPolicy { catalog, .. } => {
+                Some(Policy::new(catalog.committee(self.cluster), Limits::default()))
+            }
+            command => Policy::published_by(command).cloned(),
+        }
     }
 }
 

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::balance::{Policy, Status};
+use crate::balance::{Decision, Policy, Reason, Status};
 use crate::catalog::{Record, decision_key};
 use crate::limits::HANDOVER_ORDER_BYTES;
 use crate::{
@@ -97,7 +97,7 @@ impl ProvenOrder {
     /// What the ring must be given next in order to carry out a decision: the decision itself, or else a move of its
     /// anchor. `self` publishes the policy, and `answer` proves the decision's record, with all the catalog's epochs.
     pub fn deciding(&self, ring: &EpochChain, command: Command, mut answer: Answer) -> Option<Self> {
-        let (policy, start) = (Policy::published_by(&self.order.command)?, self.anchor_of(ring, &answer));
+        let (policy, start) = (self.order.policy()?, self.anchor_of(ring, &answer));
         let epochs = start.as_ref().unwrap_or(&policy.catalog).epoch..answer.certificate.header.epoch;
         answer.epoch_changes.retain(|change| change.ends().is_ok_and(|epoch| epochs.contains(&epoch)));
         let if_it_fits = |command, answer| {
@@ -137,21 +137,26 @@ impl ProvenOrder {
         known.find(|catalog| Anchor::new(&self.order, catalog) == anchor)
     }
 
+    /// Why the catalog decided on this verified order for this ring. `None` if the administrators gave it.
+    pub fn reason(&self, ring: RingId) -> Option<Reason> {
+        let DecisionProof { certificate, proof, .. } = &**self.decision.as_ref()?;
+        Some(decision_in(&Verified(certificate.clone()), ring, proof).ok()?.reason)
+    }
+
     pub fn fits_in_a_handover(&self) -> bool {
         borsh::object_length(self).is_ok_and(|bytes| bytes <= HANDOVER_ORDER_BYTES)
     }
 }
 
 impl Verifier {
-    /// Verifies that the catalog decided on a command under the policy that `order` publishes, and returns the
-    /// command. `order` and `decision` are both parts of `proven_order`. The caller vouches for the proof's start.
+    /// Verifies that the catalog decided on a command under the policy of `proven_order`, and returns the command.
+    /// The caller vouches for the order, and for the proof's start.
     pub(crate) fn decision<'a>(
         &self,
         proven_order: &ProvenOrder,
-        order: Verified<&Command>,
         decision @ DecisionProof { command, .. }: &'a DecisionProof,
     ) -> Result<Verified<&'a Command>, Invalid> {
-        let policy = Policy::published_by(order.into_inner()).filter(|policy| !policy.paused);
+        let policy = proven_order.order.policy().filter(|policy| !policy.paused);
         let policy = policy.ok_or(Invalid::Malformed("a decision rests on no policy"))?;
         // Otherwise the administrators who were retired could recover the policy's committee.
         if policy.catalog.appointment != proven_order.rotations.last().map(Order::digest) {
@@ -176,14 +181,22 @@ impl Verifier {
         if matches!(command, Command::MoveAnchor(_)) {
             return Ok(Verified(command));
         }
-        let found = certificate.lookup(&Query::Latest(decision_key(*ring)), &decision.proof)?.into_inner();
-        let Found::Version(Some(version)) = found else { return Err(UNDECIDED) };
-        match Record::from_metadata(&version.metadata) {
-            Some(Record::Decision(decision)) if decision.status == Status::Open => {
-                (decision.change.into_command() == *command).then_some(Verified(command)).ok_or(UNDECIDED)
-            }
-            _ => Err(UNDECIDED),
-        }
+        let decided = decision_in(&certificate, *ring, &decision.proof)?;
+        let is_ordered = decided.status == Status::Open && decided.change.into_command() == *command;
+        if is_ordered { Ok(Verified(command)) } else { Err(UNDECIDED) }
+    }
+}
+
+fn decision_in(
+    certificate: &Verified<Certificate>,
+    ring: RingId,
+    proof: &Proof,
+) -> Result<Decision, Invalid> {
+    let found = certificate.lookup(&Query::Latest(decision_key(ring)), proof)?.into_inner();
+    let Found::Version(Some(version)) = found else { return Err(UNDECIDED) };
+    match Record::from_metadata(&version.metadata) {
+        Some(Record::Decision(decision)) => Ok(*decision),
+        _ => Err(UNDECIDED),
     }
 }
 

@@ -98,11 +98,11 @@ impl Directory {
             servers: founding.servers.iter().map(|server| (server.id, server.clone())).collect(),
             rings: founding.rings.iter().map(|plan| (plan.ring, Arc::new(plan.committee(cluster)))).collect(),
             placements: founding.sites.iter().map(|site| (site.id, OnceLock::new())).collect(),
+            policy: founding.policy_order().and_then(|order| order.policy()),
             founding: Arc::new(founding),
             announcements: BTreeMap::new(),
             departed: BTreeMap::new(),
             rotations: BTreeMap::new(),
-            policy: None,
             amendments: BTreeMap::new(),
             lost: BTreeSet::new(),
             layouts: Vec::new(),
@@ -487,10 +487,38 @@ impl Directory {
         if self.rings_for(home, 2).is_empty() { 1 } else { 2 }
     }
 
-    /// The default ring of a new project: one of [`Self::rings_for`], picked by the hash of the project's name.
+    /// The default ring of a new project. One group fills before the next, so that is in a group which balancing has
+    /// taken into use. If nothing balances, nothing would ever relieve that group, and so it is in any.
     pub fn ring_for(&self, name: &str, home: SiteId, faults: u8) -> Option<RingId> {
+        let is_balanced = self.policy_in_force().is_some_and(|policy| !policy.paused);
+        self.ring_among(if is_balanced { self.groups_in_use() } else { usize::MAX }, name, home, faults)
+    }
+
+    /// One of [`Self::rings_for`] in the first so many groups, picked by the hash of the project's name.
+    pub fn ring_among(&self, groups: usize, name: &str, home: SiteId, faults: u8) -> Option<RingId> {
         let (rings, hash) = (self.rings_for(home, faults), Hash::of_bytes(name.as_bytes()).0);
-        usize::from(u16::from_le_bytes([hash[0], hash[1]])).checked_rem(rings.len()).map(|at| rings[at])
+        let at = usize::from(u16::from_le_bytes([hash[0], hash[1]])).checked_rem(rings.len().min(groups))?;
+        Some(rings[at])
+    }
+
+    /// Those up to the last into which a ring has moved.
+    fn groups_in_use(&self) -> usize {
+        let groups = self.groups();
+        let moved_into = self.announcements.values().filter_map(|Announcement { committee, .. }| {
+            let home = committee.members.first()?;
+            let has_moved = self.rings.get(&committee.ring.founded())?.members[0].server != home.server;
+            groups.get(&home.site)?.iter().position(|it| has_moved && it.id == home.server)
+        });
+        moved_into.max().unwrap_or(0) + 1
+    }
+
+    /// Each site's primaries. The n-th of each site form the n-th group, and a site with fewer starts again from its first.
+    pub fn groups(&self) -> BTreeMap<SiteId, Vec<&Server>> {
+        let mut groups = BTreeMap::<SiteId, Vec<&Server>>::new();
+        for server in self.primaries() {
+            groups.entry(server.site).or_default().push(server);
+        }
+        groups
     }
 
     /// How this site's secondaries share the rings.

@@ -2,12 +2,13 @@
 //!
 //! It holds the first layout as well as the first catalog, so a cluster can start without asking anyone.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Administrators, ClusterId, Committee, Epoch, Hash, KeyRange, Member, PublicKey, RingId};
-use crate::{Era, FoundingSummary, Ruleset, ServerId, SiteId, Time, View, extension};
+use crate::{Command, Era, FoundingSummary, Order, Ruleset, ServerId, SiteId, Time, View, extension};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Founding {
@@ -79,10 +80,43 @@ impl Founding {
     }
 
     pub fn founding_summary(&self) -> FoundingSummary {
-        FoundingSummary {
-            administrators: self.administrators.clone(),
-            layout: Hash::of("keel/layout/1", self),
+        let document = Hash::of("keel/layout/1", self);
+        let layout = match self.balancing_catalog() {
+            Some(catalog) => layout_with_policy(document, catalog),
+            None => document,
+        };
+        FoundingSummary { administrators: self.administrators.clone(), layout }
+    }
+
+    /// Rule E10: what stands for a signed policy, if the cluster balances from its founding.
+    pub fn policy_order(&self) -> Option<Order> {
+        let catalog = self.balancing_catalog()?.clone();
+        let command = Command::FoundingPolicy { document: Hash::of("keel/layout/1", self), catalog };
+        Some(Order { planned: Time(0), ..Order::new(self.cluster(), command) })
+    }
+
+    /// The catalog, if a second group has enough sites for a ring. With one group there is nothing to place.
+    fn balancing_catalog(&self) -> Option<&RingPlan> {
+        let mut primaries = BTreeMap::<SiteId, usize>::new();
+        for server in self.servers.iter().filter(|server| server.role == Role::Primary) {
+            *primaries.entry(server.site).or_default() += 1;
         }
+        let has_several_groups = primaries.values().filter(|count| **count > 1).count() >= 4;
+        let catalog = self.rings.iter().find(|plan| plan.ring == RingId::CATALOG);
+        catalog.filter(|plan| has_several_groups && plan.ruleset >= Ruleset::FOURTH)
+    }
+}
+
+fn layout_with_policy(document: Hash, catalog: &RingPlan) -> Hash {
+    Hash::of("keel/layout/2", &(document, catalog))
+}
+
+impl FoundingSummary {
+    /// Whether this is the founding's [own order](Founding::policy_order). No part of that is left to whoever relays it.
+    pub(crate) fn commits_to(&self, order: &Order) -> bool {
+        let Command::FoundingPolicy { document, catalog } = &order.command else { return false };
+        let plain = Order { planned: Time(0), ..Order::new(self.cluster(), order.command.clone()) };
+        *order == plain && self.layout == layout_with_policy(*document, catalog)
     }
 }
 

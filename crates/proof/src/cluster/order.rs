@@ -51,6 +51,13 @@ pub enum Command {
         ring: RingId,
         era: crate::Era,
     },
+    /// Nobody signs this, since the cluster's id commits to it: the [first policy](crate::Founding::policy_order) of a
+    /// cluster that was founded with several groups (rule E10).
+    FoundingPolicy {
+        /// The hash of the founding document.
+        document: Hash,
+        catalog: crate::RingPlan,
+    },
 }
 
 /// Asks a fenced epoch's members to agree on its one successor, before the [`Command::Recover`] for it is sent (rule
@@ -267,7 +274,7 @@ impl Order {
             | Command::Split(Split { expires, .. })
             | Command::SetOwner(SetOwner { expires, .. })
             | Command::SetCap(SetCap { expires, .. }) => Some(*expires),
-            Command::Recover { .. } | Command::MoveAnchor(_) => None,
+            Command::Recover { .. } | Command::MoveAnchor(_) | Command::FoundingPolicy { .. } => None,
         }
     }
 

@@ -9,7 +9,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::balance::{DecisionProof, Policy};
+use crate::balance::DecisionProof;
 use crate::catalog::Record;
 use crate::limits::FEWEST_ROTATIONS;
 use crate::{
@@ -63,17 +63,16 @@ impl ProvenOrder {
     ///
     /// ⚠ The policy's committee is no root of trust. The decision's proof must begin at `known`, or pass through it.
     pub fn agrees_with(&self, known: &Committee) -> bool {
-        let (Some(decision), Some(policy)) = (&self.decision, Policy::published_by(&self.order.command))
-        else {
+        let (Some(decision), Some(policy)) = (&self.decision, self.order.policy()) else {
             return true;
         };
         // A policy ends with its administrators, so others who have recovered the catalog decide nothing under it.
-        decision.stays_under(self.order.appointment) && decision.committees(policy).contains(known)
+        decision.stays_under(self.order.appointment) && decision.committees(&policy).contains(known)
     }
 
     /// The committee of the catalog that this order's proof claims to lead to.
     pub fn deciders(&self) -> Option<Committee> {
-        self.decision.as_ref()?.committees(Policy::published_by(&self.order.command)?).pop()
+        self.decision.as_ref()?.committees(&self.order.policy()?).pop()
     }
 
     /// Rule E7: the anchor that this verified order gives the ring. It only moves on, so a ring has at most one such epoch
@@ -241,9 +240,16 @@ impl Verifier {
         if proven_order.order.appointment != proven_order.rotations.last().map(Order::digest) {
             return Err(OTHER_ADMINISTRATORS);
         }
-        let command = self.order(cluster, &signers, &proven_order.order)?;
+        let command = if let Command::FoundingPolicy { .. } = proven_order.order.command {
+            if !proven_order.founding_summary.commits_to(&proven_order.order) {
+                return Err(Invalid::Malformed("the cluster was not founded with this policy"));
+            }
+            Verified(&proven_order.order.command)
+        } else {
+            self.order(cluster, &signers, &proven_order.order)?
+        };
         match &proven_order.decision {
-            Some(decision) => self.decision(proven_order, command, decision),
+            Some(decision) => self.decision(proven_order, decision),
             None => Ok(command),
         }
     }

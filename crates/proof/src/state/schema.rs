@@ -189,6 +189,10 @@ pub enum Note {
     NameVouchers(Hash),
     /// In the catalog: a ticket or a key with which a person can add no device, by the hash of both.
     Spent(Hash),
+    /// Where a few of the ring's latest updates fell (rule S8).
+    Updates,
+    /// In the catalog: each ring's lowest recent rate, and where it is moving to.
+    Placing,
 }
 
 impl Note {
@@ -320,6 +324,8 @@ mod tests {
             Gaps,
             NameVouchers(Hash([9; 32])),
             Spent(Hash([9; 32])),
+            Updates,
+            Placing,
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -347,6 +353,8 @@ mod tests {
                 Gaps => vec![22],
                 NameVouchers(_) => [&[23][..], &[9; 32]].concat(),
                 Spent(_) => [&[24][..], &[9; 32]].concat(),
+                Updates => vec![25],
+                Placing => vec![26],
             };
             assert_eq!(crate::encode(&note), pinned);
         }

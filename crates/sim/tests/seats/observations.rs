@@ -6,6 +6,8 @@ use keel_adversary::Attack;
 use keel_proof::balance::Observation;
 use keel_proof::{ServerId, Time};
 use keel_sim::{Node, Sim};
+use keel_wire::Message;
+use keel_wire::consensus::ToConsensus;
 
 use crate::{JOB, RING, between_members, cluster, save, secs};
 
@@ -245,4 +247,15 @@ fn of_two_members_that_do_not_hear_each_other_only_one_counts() {
     sim.run_for(secs(2));
     let survey = survey(&mut sim);
     assert_eq!([0, 3].map(|id| survey.spare_without(&survey.rings[&RING], &[ServerId(id)])), [-1, 0]);
+}
+
+#[test]
+fn a_primary_whose_votes_no_leader_gets_is_reported_for_replacement_whatever_it_says() {
+    let (mut sim, idler) = (cluster(1, []), ServerId(3));
+    sim.run_for(secs(3));
+    sim.lose(move |from, _, message| {
+        from == Node::Server(idler) && matches!(message, Message::Consensus(ToConsensus::Member { .. }))
+    });
+    sim.run_for(secs(30));
+    assert_eq!(silent_by_survey_and_clocks(&mut sim), [idler]);
 }

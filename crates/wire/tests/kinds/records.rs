@@ -416,7 +416,7 @@ fn state(pins: &mut Pins) {
         heard: [(part, Era(6))].into(),
     });
     pins.structure(Settings { split_by_name: true, ..SETTINGS });
-    pins.structure(Limits { split_by_name: true, ..Limits::default() });
+    pins.structure(Limits { period_s: 10, split_by_name: true, ..Limits::default() });
     pins.structure(Split { ring: RING, range: range(), at: None, by_name: true, expires: TIME });
     pins.structure(Takeover { order: HASH, owner: USER, time: TIME });
     pins.variants([Right::Read, Right::Write, Right::Own, Right::Recover, Right::Add]);
@@ -525,6 +525,15 @@ fn administration(pins: &mut Pins) {
         }),
         Command::MoveAnchor(RING),
         Command::ConfirmPlainProjects { ring: RING, era: keel_proof::Era(3) },
+        Command::FoundingPolicy {
+            document: HASH,
+            catalog: keel_proof::RingPlan {
+                ring: RING,
+                appointment: None,
+                ruleset: keel_proof::Ruleset::FOURTH,
+                members: committee().members,
+            },
+        },
     ]);
     pins.structure(keel_proof::Anchor { epoch: keel_proof::Epoch(3), digest: HASH });
     pins.structure(RegisteredProject {

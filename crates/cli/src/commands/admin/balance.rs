@@ -53,7 +53,7 @@ pub struct Changes {
     /// Leave dead primaries to the administrators.
     #[arg(long, conflicts_with = "replace_after")]
     never_replace: bool,
-    /// How often the load is measured. [default: 10s]
+    /// How often the load is measured. [default: 3s]
     #[arg(long, value_name = "TIME", value_parser = seconds)]
     period: Option<u32>,
     /// Servers or sites that must get no new seats. This replaces the previous list; give no names to empty it.
@@ -75,7 +75,13 @@ pub async fn run(admin_ctx: &AdminCtx, command: &Command) -> Result<()> {
     // A drain adds its servers only to a policy that is in force.
     let has_own_list = matches!(command, Command::Set(Changes { except: Some(_), .. }));
     if admin_ctx.directory().policy_in_force().is_none() && !has_own_list {
-        policy.except.extend(admin_ctx.operator.survey().await.all_drained(admin_ctx.directory()));
+        let drained = admin_ctx.operator.survey().await.all_drained(admin_ctx.directory());
+        for (site, primaries) in admin_ctx.directory().groups() {
+            if primaries.iter().all(|server| drained.contains(&server.id)) {
+                policy.except.insert(Policy::whole_site(site));
+            }
+        }
+        policy.except.extend(drained);
     }
     say!("{}", keel_admin::words::policy(admin_ctx.directory(), &policy));
     if matches!(command, Command::Set(_)) {

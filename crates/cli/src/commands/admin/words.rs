@@ -28,7 +28,9 @@ fn command(directory: &Directory, command: &Command) -> String {
             };
             Vec::from_iter(records.iter().map(line)).join("\n")
         }
-        Command::MoveAnchor(_) => "nothing: no server obeys an order of this kind".into(),
+        Command::MoveAnchor(_) | Command::FoundingPolicy { .. } => {
+            "nothing: no server obeys an order of this kind".into()
+        }
         Command::ChangeMembers(member_change) => {
             let to =
                 Vec::from_iter(member_change.to.iter().map(|next| member(directory, *next, None))).join(", ");

@@ -3,7 +3,7 @@
 use keel_proof::balance::Limits;
 use serde::{Deserialize, Serialize};
 
-/// The keys and their defaults are those of [`Limits`]. The lab's names are no secret, so its policy splits by name.
+/// The keys and their defaults are those of [`Limits`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Balance {
@@ -27,7 +27,7 @@ impl Balance {
             at_once: self.at_once.unwrap_or(usual.at_once),
             rest_s: self.rest_s.unwrap_or(usual.rest_s),
             replace_after_s: self.replace_after_s.or(usual.replace_after_s),
-            split_by_name: true,
+            split_by_name: usual.split_by_name,
         }
     }
 }

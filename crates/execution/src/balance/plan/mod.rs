@@ -5,16 +5,20 @@
 //! - B3. At most f seats of a ring move at once, and only while 2f+1 members have all the ring's content.
 //! - B4. A seat goes only to a primary that answers, has room, and is neither excepted by the policy nor backing
 //!   off.
-//! - B5. A move for load narrows a wide gap between two servers. So with a steady load, the moves come to an end.
+//! - B5. A move for load narrows a wide gap between two groups. So with a steady load, the moves come to an end.
 //! - B6. No split or move for load adds an epoch to a server whose epoch chains are reported as long. Only Keel 0.1
 //!   reported that, and its blocks must replay.
 
-use std::cmp::Reverse;
+mod groups;
+mod single_seats;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_proof::balance::{Change, Decision, Limits, Reason, Status};
-use keel_proof::{Committee, Member, MemberChange, NextMember, RingId, Server, ServerId, SiteId, Split};
+use keel_proof::{
+    Committee, Member, MemberChange, NextMember, RingId, Ruleset, Server, ServerId, SiteId, Split,
+};
 
 use super::agreed::Agreed;
 use super::balancer::{Balancer, Situation};
@@ -55,6 +59,9 @@ pub(super) struct Plan<'a> {
     /// Each ring's members once the open moves, and those chosen so far, are done.
     seats: BTreeMap<RingId, Vec<NextMember>>,
     chosen: BTreeMap<RingId, Reason>,
+    destinations: BTreeMap<RingId, Vec<NextMember>>,
+    /// The bytes that weigh [`FULL_RING`].
+    full_bytes: u64,
 }
 
 impl<'a> Plan<'a> {
@@ -71,15 +78,38 @@ impl<'a> Plan<'a> {
                 _ => (committee.ring, committee.next_members()),
             };
         let (seats, limits) = (committees.values().map(seats_of).collect(), &situation.policy.limits);
-        Self { situation, limits, committees, agreed, history, seats, chosen: BTreeMap::new() }
+        let destinations = history.placing.destinations.clone();
+        Self {
+            situation,
+            limits,
+            committees,
+            agreed,
+            history,
+            seats,
+            chosen: BTreeMap::new(),
+            destinations,
+            full_bytes: limits.ring_bytes,
+        }
     }
 
-    pub fn decide(mut self) -> Vec<Decision> {
+    /// Returns the new decisions, and where each moving ring is to end.
+    pub fn decide(mut self) -> (Vec<Decision>, BTreeMap<RingId, Vec<NextMember>>) {
+        if self.places_whole_rings() {
+            self.full_bytes = self.bytes_of_a_full_ring();
+        }
         self.replace_dead_members();
         // A split copies nothing, and leaves smaller rings to move.
         self.split();
-        while self.move_one_seat().is_some() {}
-        self.chosen.iter().map(|(ring, reason)| self.decision(*ring, *reason)).collect()
+        if self.places_whole_rings() {
+            self.move_rings();
+        } else {
+            while self.move_one_seat().is_some() {}
+        }
+        (self.chosen.iter().map(|(ring, reason)| self.decision(*ring, *reason)).collect(), self.destinations)
+    }
+
+    fn places_whole_rings(&self) -> bool {
+        self.situation.catalog.ruleset >= Ruleset::FOURTH
     }
 
     /// Replaces dead members. A repair does not wait for moves for load: those do not count against its limit, and
@@ -103,7 +133,9 @@ impl<'a> Plan<'a> {
                     self.reseat(ring, leaver.server, joiner, Reason::DeadServer);
                 }
             }
-            if !self.chosen.contains_key(&ring) {
+            if self.chosen.contains_key(&ring) {
+                self.destinations.remove(&ring);
+            } else {
                 self.seats.insert(ring, planned);
             }
         }
@@ -128,68 +160,32 @@ impl<'a> Plan<'a> {
         free.min_by_key(|server| total(&seats[&server.id]))
     }
 
-    /// Moves one seat away from the most loaded server for which a helpful move exists.
-    fn move_one_seat(&mut self) -> Option<()> {
-        let seats = self.seats_by_server();
-        let doubts = BTreeMap::from_iter(seats.iter().map(|(server, seats)| (*server, self.doubt(seats))));
-        let primaries = self.situation.directory.primaries();
-        let mut servers = Vec::from_iter(primaries.map(|server| (server, total(&seats[&server.id]))));
-        servers.sort_by_key(|(_, weight)| Reverse(*weight));
-        let (ring, leaver, joiner) = servers.iter().find_map(|&(leaver, high)| {
-            let seats = &seats[&leaver.id];
-            let movable = Vec::from_iter(seats.iter().filter(|(ring, _)| self.may_move(*ring, leaver)));
-            let mut neighbours = servers.iter().rev().filter(|(other, _)| other.site == leaver.site);
-            neighbours.find_map(|&(joiner, low)| {
-                let noise = doubts[&leaver.id] + doubts[&joiner.id];
-                let gap = high.checked_sub(low).filter(|gap| *gap >= LEAST_GAP.max(high / 8).max(noise))?;
-                // Rule B5. Skip a seat that is small beside both the gap and the leaver's other seats, since moving
-                // it is not worth an epoch.
-                let least = high.checked_div(seats.len() as u64)?.min(gap / 8);
-                let helpful = movable.iter().filter(|(ring, weight)| {
-                    (least..=gap / 4 * 3).contains(weight)
-                        && self.is_free_to_copy(joiner.id)
-                        && !self.agreed.has_long_history(joiner.id)
-                        && self.may_join(joiner.id, *ring)
-                });
-                let (ring, _) = helpful.min_by_key(|(_, weight)| weight.abs_diff(gap / 2))?;
-                Some((*ring, leaver.id, joiner))
-            })
-        })?;
-        self.reseat(ring, leaver, joiner, Reason::UnevenLoad);
-        Some(())
-    }
-
-    fn may_move(&self, ring: RingId, leaver: &Server) -> bool {
-        let has_place = match self.chosen.get(&ring) {
-            Some(reason) => {
-                *reason == Reason::UnevenLoad && self.joiners(ring).count() < self.most_leavers(ring)
-            }
-            None => self.has_place(&[Reason::UnevenLoad, Reason::DeadServer]) && self.is_settled(ring),
-        };
-        has_place
-            && self.committees[&ring].member(leaver.id).is_ok()
-            && !self.agreed.is_silent(leaver.id)
-            && !self.history.rings[&ring].resting.contains_key(&leaver.site)
+    /// Why this ring should split, if it should. `most_updates` is a rate.
+    fn reason_to_split(&self, ring: RingId, most_updates: u32) -> Option<Reason> {
+        let history = &self.history.rings[&ring];
+        let has_lasted = !self.places_whole_rings() || self.history.lasting_rate(ring) > most_updates;
+        if has_lasted && history.load().updates_per_s.saturating_sub(history.doubt()) > most_updates {
+            Some(Reason::TooBusy)
+        } else if history.load().bytes > self.full_bytes {
+            Some(Reason::TooLarge)
+        } else {
+            None
+        }
     }
 
     fn split(&mut self) {
         const SPLITS: [Reason; 2] = [Reason::TooBusy, Reason::TooLarge];
+        let most_updates =
+            if self.places_whole_rings() { self.most_updates() } else { self.limits.ring_updates_per_s };
         for (&ring, committee) in self.committees {
             let history = &self.history.rings[&ring];
-            let reason = if history.load().updates_per_s.saturating_sub(history.doubt())
-                > self.limits.ring_updates_per_s
-            {
-                Reason::TooBusy
-            } else if history.load().bytes > self.limits.ring_bytes {
-                Reason::TooLarge
-            } else {
-                continue;
-            };
+            let Some(reason) = self.reason_to_split(ring, most_updates) else { continue };
             let could_take_a_half = |server: &Server| {
                 let is_neighbour = |member: &Member| member.site == server.site && member.server != server.id;
                 committee.members.iter().any(is_neighbour) && !self.situation.policy.excepts(server)
             };
             if self.is_settled(ring)
+                && !self.destinations.contains_key(&ring)
                 && history.splits.is_over(self.situation.now)
                 && self.has_place(&SPLITS)
                 && self.committees.len() + self.under_way(&SPLITS) < self.limits.most_rings as usize
@@ -216,6 +212,7 @@ impl<'a> Plan<'a> {
         !self.situation.directory.servers.get(&server).is_some_and(|it| self.situation.policy.excepts(it))
             && self.committees[&ring].member(server).is_err()
             && !self.history.is_dead(server)
+            && (self.agreed.is_heard(server) || !self.places_whole_rings())
             && self.history.servers[&server].failures.is_over(self.situation.now)
             && self.agreed.free_bytes(server) >= bytes.saturating_mul(2).saturating_add(SPARE_BYTES)
     }
@@ -270,6 +267,7 @@ impl<'a> Plan<'a> {
         let mut seats =
             BTreeMap::from_iter(self.situation.directory.primaries().map(|server| (server.id, Vec::new())));
         for (ring, next_members) in &self.seats {
+            let next_members = self.destinations.get(ring).unwrap_or(next_members);
             for (place, next_member) in next_members.iter().enumerate() {
                 seats.entry(next_member.server).or_default().push((*ring, self.weight(*ring, place)));
             }
@@ -287,7 +285,7 @@ impl<'a> Plan<'a> {
     fn weight(&self, ring: RingId, place: usize) -> u64 {
         let load = self.history.rings[&ring].load();
         let work = u64::from(load.updates_per_s) * FULL_RING / u64::from(self.limits.ring_updates_per_s);
-        let size = load.bytes.saturating_mul(FULL_RING) / self.limits.ring_bytes;
+        let size = load.bytes.saturating_mul(FULL_RING) / self.full_bytes;
         size.saturating_add(IDLE_RING + work * if place == 0 { LEADER_FACTOR } else { 1 })
     }
 
