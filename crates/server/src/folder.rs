@@ -34,6 +34,15 @@ impl Folder {
         &self.0
     }
 
+    /// The folder of one of a machine's several primaries, counted from 1.
+    pub fn nth(&self, number: u8) -> Self {
+        Self(self.0.join(number.to_string()))
+    }
+
+    pub fn is_created(&self) -> bool {
+        self.0.join(IDENTITY).exists()
+    }
+
     pub fn data(&self) -> PathBuf {
         self.0.join("data")
     }
@@ -43,7 +52,7 @@ impl Folder {
     /// It refuses a folder that has been created before. An old voting key with an empty log could contradict its
     /// earlier votes.
     pub fn create(&self, identity: &SecretKey, voting: Option<&VotingKeys<SecretKey>>) -> Result<(), Error> {
-        if self.0.join(IDENTITY).exists() {
+        if self.is_created() {
             return Err(Error::AlreadyCreated(self.0.clone()));
         }
         fs::create_dir_all(&self.0).map_err(|error| Error::File { path: self.0.clone(), error })?;

@@ -11,7 +11,14 @@ use keel_proof::{Administrators, PublicKey, Role, Server, ServerId, Site, SiteId
 use keel_server::Config;
 use serde::Deserialize;
 
+use super::server_names::{NUMBER_MARK, machine_of};
 use super::unit;
+
+/// On one machine. With one digit, their names sort as their numbers do.
+pub const MOST_PRIMARIES: u8 = 9;
+
+/// Between the ports of a machine's primaries. The next port after a server's is often that of its metrics.
+const PORT_STEP: u16 = 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +34,11 @@ pub struct ClusterSpec {
     config: toml::Table,
     /// Each site, with its round trips to other sites in milliseconds.
     sites: BTreeMap<String, BTreeMap<String, RoundTrip>>,
-    servers: BTreeMap<String, Listed>,
+    #[serde(rename = "servers")]
+    machines: BTreeMap<String, Listed<KeyLine>>,
+    /// One for each key of those.
+    #[serde(skip)]
+    servers: BTreeMap<String, Listed<Keys>>,
 }
 
 /// Whole milliseconds. It may be written as `ping` prints it: 30.5, or "30.5 ms".
@@ -35,21 +46,25 @@ pub struct ClusterSpec {
 #[serde(try_from = "toml::Value")]
 struct RoundTrip(u16);
 
-/// One server in the cluster's file.
+/// One machine in the cluster's file, or one of its servers.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Listed {
+struct Listed<K> {
     site: String,
     address: String,
-    key: Keys,
+    key: K,
     /// Settings that override the cluster's `config`.
     #[serde(default)]
     config: toml::Table,
 }
 
-/// A server's public keys, as `keel admin prepare` printed them. A primary has voting keys too.
-#[derive(Clone, Copy, Deserialize)]
+/// What `keel admin prepare` printed: the keys of one server, or of several primaries with commas between them.
+#[derive(Deserialize)]
 #[serde(try_from = "String")]
+struct KeyLine(Vec<Keys>);
+
+/// A server's public keys. A primary has voting keys too.
+#[derive(Clone, Copy)]
 pub struct Keys {
     pub identity: PublicKey,
     pub voting: Option<VotingKeys>,
@@ -79,7 +94,8 @@ fn text_of(file: &[u8]) -> Result<String> {
 impl ClusterSpec {
     pub fn read(file: &Path) -> Result<Self> {
         let read = || {
-            let cluster_spec: Self = toml::from_str(&text_of(&std::fs::read(file)?)?)?;
+            let mut cluster_spec: Self = toml::from_str(&text_of(&std::fs::read(file)?)?)?;
+            cluster_spec.servers = cluster_spec.servers_of_machines()?;
             cluster_spec.administrators()?;
             unit::check_folder(&cluster_spec.folder)?;
             cluster_spec.check_sites()?;
@@ -97,6 +113,33 @@ impl ClusterSpec {
         Ok(cluster_spec)
     }
 
+    /// A machine's n-th primary has ports of its own, and the folder n in each of its folders.
+    fn servers_of_machines(&self) -> Result<BTreeMap<String, Listed<Keys>>> {
+        let mut servers = BTreeMap::new();
+        for (name, Listed { site, address, key: KeyLine(keys), config }) in &self.machines {
+            check_name(name)?;
+            for (number, key) in (1..).zip(keys) {
+                let mut server = Listed {
+                    site: site.clone(),
+                    address: address.clone(),
+                    key: *key,
+                    config: config.clone(),
+                };
+                if keys.len() == 1 {
+                    servers.insert(name.clone(), server);
+                    continue;
+                }
+                server.config = self.config.clone();
+                server.config.extend(config.clone());
+                server
+                    .make_nth(number)
+                    .with_context(|| format!("{name} cannot have {} primaries", keys.len()))?;
+                servers.insert(format!("{name}{NUMBER_MARK}{number}"), server);
+            }
+        }
+        Ok(servers)
+    }
+
     pub fn administrators(&self) -> Result<Administrators> {
         let parse = |key: &String| {
             key.trim().parse().with_context(|| format!("{key:?} is not what `keel admin keygen` prints"))
@@ -110,14 +153,27 @@ impl ClusterSpec {
         table.try_into().with_context(|| format!("the config of {server} is not valid"))
     }
 
-    /// The server's systemd unit.
+    /// The systemd unit of the server's machine.
     pub fn unit(&self, server: &str) -> Result<String> {
-        let (own, metrics) =
-            self.config(server)?.addresses(&self.address(server)?).map_err(anyhow::Error::msg)?;
-        let ports = Vec::from_iter([own].into_iter().chain(metrics).map(|address| address.port));
-        let content_folders = self.config(server)?.content_folders;
-        content_folders.iter().try_for_each(|folder| unit::check_folder(&folder.to_string_lossy()))?;
-        Ok(unit::text(server, &self.folder, &content_folders, &ports))
+        let machine = machine_of(server);
+        let (mut ports, mut content_folders) = (Vec::new(), Vec::new());
+        for name in self.servers.keys().filter(|name| machine_of(name) == machine) {
+            let config = self.config(name)?;
+            let (own, metrics) = config.addresses(&self.address(name)?).map_err(anyhow::Error::msg)?;
+            ports.extend([own].into_iter().chain(metrics).map(|address| address.port));
+            content_folders = config.content_folders;
+        }
+        ensure!(
+            machine == server || BTreeSet::from_iter(&ports).len() == ports.len(),
+            "the primaries of {machine} take every {PORT_STEP}th port, so its metrics need another port"
+        );
+        for folder in &mut content_folders {
+            if machine != server {
+                folder.pop();
+            }
+            unit::check_folder(&folder.to_string_lossy())?;
+        }
+        Ok(unit::text(machine, &self.folder, &content_folders, &ports))
     }
 
     fn address(&self, server: &str) -> Result<Address> {
@@ -168,7 +224,7 @@ impl ClusterSpec {
     fn check_sites(&self) -> Result<()> {
         for (site, trips) in &self.sites {
             check_name(site)?;
-            ensure!(!self.servers.contains_key(site), "{site} names both a site and a server");
+            ensure!(!self.machines.contains_key(site), "{site} names both a site and a server");
             if let Some(twin) = self.sites.keys().find(|it| *it != site && it.eq_ignore_ascii_case(site)) {
                 bail!("the sites {site} and {twin} differ only in case; if they are one place, list it once");
             }
@@ -200,9 +256,8 @@ impl ClusterSpec {
     }
 
     fn check_servers(&self) -> Result<()> {
-        let mut earlier = Vec::<(&String, &Listed, Address)>::new();
+        let mut earlier = Vec::<(&String, &Listed<Keys>, Address)>::new();
         for (name, server) in &self.servers {
-            check_name(name)?;
             ensure!(
                 self.sites.contains_key(&server.site),
                 "{name} is at {}, which is not under [sites]",
@@ -244,6 +299,31 @@ impl ClusterSpec {
         }
         Ok(())
     }
+}
+
+impl Listed<Keys> {
+    fn make_nth(&mut self, number: u16) -> Result<()> {
+        self.address = with_later_port(&self.address, PORT_STEP * (number - 1))?;
+        for key in ["listen", "metrics"] {
+            if let Some(toml::Value::String(address)) = self.config.get_mut(key) {
+                *address = with_later_port(address, PORT_STEP * (number - 1))?;
+            }
+        }
+        if let Some(toml::Value::Array(folders)) = self.config.get_mut("content_folders") {
+            for folder in folders {
+                if let toml::Value::String(path) = folder {
+                    *path = format!("{path}/{number}");
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn with_later_port(address: &str, by: u16) -> Result<String> {
+    let port = address.parse::<Address>().map_err(|why| anyhow!("{address:?} {why}"))?.port;
+    let (host, _) = address.rsplit_once(':').context("an address has a port")?;
+    Ok(format!("{host}:{}", port.checked_add(by).context("a port can be at most 65535")?))
 }
 
 impl TryFrom<toml::Value> for RoundTrip {
@@ -313,10 +393,24 @@ impl fmt::Display for Keys {
     }
 }
 
-impl TryFrom<String> for Keys {
+impl TryFrom<String> for KeyLine {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
+        let all = text.split(',').map(Keys::parse).collect::<Result<Vec<_>, _>>()?;
+        if all.len() > 1
+            && (all.len() > MOST_PRIMARIES.into() || all.iter().any(|keys| keys.voting.is_none()))
+        {
+            return Err(NO_KEY);
+        }
+        Ok(Self(all))
+    }
+}
+
+const NO_KEY: &str = "a server's key is the line that `keel admin prepare` printed on it";
+
+impl Keys {
+    fn parse(text: &str) -> Result<Self, &'static str> {
         let key = |text: &str| text.parse::<PublicKey>().ok().filter(|key| !key.is_weak());
         let keys = || match Vec::from_iter(text.trim().split(':'))[..] {
             ["primary", identity, rings, catalog] => {
@@ -326,6 +420,6 @@ impl TryFrom<String> for Keys {
             ["secondary", identity] => Some(Self { identity: key(identity)?, voting: None }),
             _ => None,
         };
-        keys().ok_or("a server's key is the line that `keel admin prepare` printed on it")
+        keys().ok_or(NO_KEY)
     }
 }

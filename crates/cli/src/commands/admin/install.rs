@@ -17,9 +17,9 @@ use keel_proof::{
 use keel_server::Folder;
 
 use super::admin_ctx::AdminCtx;
-use super::cluster_spec::{ClusterSpec, Keys, Numbered};
+use super::cluster_spec::{ClusterSpec, Keys, MOST_PRIMARIES, Numbered};
 use super::reconcile::restore_layout;
-use super::server_names::servers;
+use super::server_names::{NUMBER_MARK, machine_of, servers};
 use super::words;
 use crate::commands::files;
 use crate::commands::user::exit::{unavailable, usage};
@@ -32,6 +32,10 @@ pub struct Prepare {
     /// Make a secondary, which only serves reads and is a member of no ring.
     #[arg(long)]
     secondary: bool,
+    /// How many primaries this machine runs. One uses up to two or three cores.
+    #[arg(long, value_name = "COUNT", default_value_t = 1, conflicts_with = "secondary")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(MOST_PRIMARIES)))]
+    primaries: u8,
 }
 
 #[derive(clap::Args)]
@@ -65,9 +69,21 @@ pub struct Remove {
 }
 
 pub fn prepare(args: &Prepare) -> Result<()> {
-    let (identity, voting) = (random_key(), (!args.secondary).then(|| VotingKeys::make(|_| random_key())));
-    Folder::new(&args.folder).create(&identity, voting.as_ref())?;
-    say!("{}", Keys { identity: identity.public(), voting: voting.as_ref().map(VotingKeys::public) });
+    let whole = Folder::new(&args.folder);
+    if whole.is_created() || whole.nth(1).is_created() {
+        return Err(keel_server::Error::AlreadyCreated(args.folder.clone()).into());
+    }
+    let mut line = Vec::new();
+    for number in 1..=args.primaries {
+        let (identity, voting) =
+            (random_key(), (!args.secondary).then(|| VotingKeys::make(|_| random_key())));
+        let folder = if args.primaries == 1 { whole.clone() } else { whole.nth(number) };
+        folder.create(&identity, voting.as_ref())?;
+        line.push(
+            Keys { identity: identity.public(), voting: voting.as_ref().map(VotingKeys::public) }.to_string(),
+        );
+    }
+    say!("{}", line.join(","));
     Ok(())
 }
 
@@ -102,6 +118,9 @@ pub fn init(args: &Files) -> Result<()> {
     let faults = directory.rings[&RingId::CATALOG].faults();
     say!("Founded {}, cluster {}.", cluster_spec.name, directory.cluster);
     say!("It has {} rings, of which the largest have f = {faults}.", directory.rings.len());
+    if directory.policy.is_some() {
+        say!("It balances itself over its groups of primaries; see `keel admin balance show`.");
+    }
     say!("Copy the files in {}/NAME into {} on each server.", args.out.display(), cluster_spec.folder);
     Ok(())
 }
@@ -113,9 +132,9 @@ fn write_server_files(
     server: &Server,
     out: &Path,
 ) -> Result<()> {
-    let folder = Folder::new(out.join(&server.name));
+    let folder = folder_of(server, out);
     let unit = cluster_spec.unit(&server.name)?;
-    let unit_file = folder.path().join("keel.service");
+    let unit_file = out.join(machine_of(&server.name)).join("keel.service");
     fs::create_dir_all(folder.path())
         .and_then(|()| fs::write(&unit_file, unit))
         .with_context(|| format!("cannot write {}", unit_file.display()))?;
@@ -123,8 +142,13 @@ fn write_server_files(
     Ok(folder.configure(&cluster_spec.config(&server.name)?)?)
 }
 
+fn folder_of(server: &Server, out: &Path) -> Folder {
+    Folder::new(out.join(server.name.replace(NUMBER_MARK, "/")))
+}
+
 /// Rule W21: a server that the catalog has lost may have the only proof of its rings.
 fn say_how_to_start(Server { name, role, .. }: &Server, out: &Path) {
+    let name = machine_of(name);
     say!("Copy the files in {} to {name}, and start it.", out.join(name).display());
     if *role == Role::Primary {
         say!("  If it has run before, start it with the files that it has, and run `keel status`.");
@@ -133,7 +157,7 @@ fn say_how_to_start(Server { name, role, .. }: &Server, out: &Path) {
 
 /// Whether this server's files have all been written. A folder of its name may be that of a server which was removed.
 fn has_files(server: &Server, out: &Path) -> bool {
-    let folder = Folder::new(out.join(&server.name));
+    let folder = folder_of(server, out);
     let lists_it =
         |it: Directory| it.servers.get(&server.id).is_some_and(|it| it.identity == server.identity);
     folder.config().is_ok() && folder.directory().is_ok_and(lists_it)
@@ -198,7 +222,7 @@ pub async fn add(admin_ctx: &mut AdminCtx, args: &Files) -> Result<()> {
     }
     // A server listens where its own founding.keel says, and no other server would reach it there to tell it more.
     let has_moved = |server: &&Server| {
-        let written = Folder::new(args.out.join(&server.name)).directory().ok();
+        let written = folder_of(server, &args.out).directory().ok();
         let mut known = written.iter().chain([old]).filter_map(|it| it.servers.get(&server.id));
         known.any(|it| it.identity == server.identity && it.address != server.address)
     };
@@ -206,7 +230,8 @@ pub async fn add(admin_ctx: &mut AdminCtx, args: &Files) -> Result<()> {
         let proven = admin_ctx.user_ctx.user.client().directory().directory_file().open()?;
         require_record(&server.name, proven.servers.get(&server.id) == Some(server))?;
         write_server_files(&cluster_spec, &proven, server, &args.out)?;
-        let (name, folder) = (&server.name, args.out.join(&server.name));
+        let name = machine_of(&server.name);
+        let folder = args.out.join(name);
         say!(
             "Copy the files in {} to {name}, and start it again. Only founding.keel is needed.",
             folder.display()
@@ -238,6 +263,11 @@ pub async fn add(admin_ctx: &mut AdminCtx, args: &Files) -> Result<()> {
         )?;
     }
     say!("The cluster lists all that the file does. `keel admin rebalance` gives new primaries their share.");
+    if new.policy.is_none() && new.groups().values().all(|primaries| primaries.len() > 1) {
+        say!(
+            "Each site now has several primaries. After `keel admin balance set`, Keel shares the load out by itself."
+        );
+    }
     for ring in old.passed_over() {
         say!("The catalog lacks the projects of {}. Run `keel admin recover`.", words::ring(old, ring));
     }

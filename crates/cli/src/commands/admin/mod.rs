@@ -37,6 +37,8 @@ mod unit;
 mod users;
 mod words;
 
+pub use cluster_spec::MOST_PRIMARIES;
+
 use std::process::ExitCode;
 
 use anyhow::Result;
