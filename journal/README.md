@@ -16,6 +16,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Crowds and floods](crowds-and-floods.md): evicted newcomers, turns charged for a lost core, why a crowd is not refused, and a window that feeds itself
 - [An overloaded narrow link](an-overloaded-narrow-link.md): a loss that was a timeout, and why a slower pacer made each save dearer
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
+- [A guided build](a-guided-build.md): training on the lab's load, and why the counts are easily ignored
 - [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are
 - [One deadline for a leader](one-deadline.md): measured delay with no cap, and late blocks that get fewer
 - [Leaving a leader](leaving-a-leader.md): resigning, doubts, and couriers for new clients
@@ -39,6 +40,8 @@ Language models wrote every entry, and made every review and check that one repo
 - [Restarting and moving under load](restarting-and-moving-under-load.md): what users feel of it
 - [Splitting a ring](splitting-a-ring.md): a handover with two successors
 - [Balancing without an operator](balancing-without-an-operator.md): who decides a move, when any server may lie about its load
+- [Placing by load](placing-by-load.md): a policy that nobody signs, one group before the next, and a boundary of one character
+- [Several primaries on a machine](several-primaries-on-a-machine.md): one line and one command, and a process for each
 - [Importing from the catalog](importing-from-the-catalog.md): how a ring learns of a project
 - [Giving up a key, and what a stolen ring can reach](giving-up-a-key.md): a lost vote reaches every ring, and a ring's word only that ring
 - [Judging a ring by its certificates](judging-a-ring.md): `status`, `recover`, and jobs that end

@@ -1,7 +1,7 @@
 # Balancing without an operator
 
 **Decided:** the catalog's rules decide every split and move, from the median of its members' reports, under a policy that the administrators sign once.
-**Status:** holds. [docs/inside/balancing.md](../docs/inside/balancing.md) has the design and the argument against liars. **Code:** `execution/src/balance/`, `admin/src/balance/`, `proof/src/cluster/balance.rs`.
+**Status:** holds, but [placing by load](placing-by-load.md) replaced the moves of single seats. [docs/inside/balancing.md](../docs/inside/balancing.md) has the design and the argument against liars. **Code:** `execution/src/balance/`, `admin/src/balance/`, `proof/src/cluster/balance.rs`.
 
 **The problem.** From 16 to 32 primaries, throughput grew 1.4 times, because the busiest group stayed as busy
 ([growing the cluster](growing-the-cluster.md)). Splits and moves existed, but each needed a threshold of the administrators' keys. A timer

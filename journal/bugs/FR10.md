@@ -16,7 +16,7 @@ A move that the catalog decided is no drain. The handover's order shows which it
 
 ## What is left
 
-With no policy in force, nothing records a drain's names. So a first policy excepts a drained site's servers and not the site, nor a server that balancing had emptied before it was drained. `--except` names them.
+With no policy in force, nothing records a drain's names. So a first policy excepts each site all of whose primaries were drained, even one by one (FR10a). It misses a server that balancing had emptied before it was drained, which `--except` can name.
 
 ## Tests
 

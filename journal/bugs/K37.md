@@ -14,7 +14,8 @@ A primary counts as dead only if it answers no survey. A joiner's progress is it
 
 A primary is now reported for replacement if f+1 members of a ring miss its votes, and its own word shows that its clock is more than 3 s off. Each week without a failure halves a server's next wait.
 
-Missing votes alone are still not enough: a lying leader can send an honest member no proposals, and would then choose who loses a seat. So a liar that shows a right clock and never votes stays, as one of the f.
+Missing votes in one ring are not enough: a lying leader can send an honest member no proposals, and would then choose who loses a seat. They are enough under f+1 leaders who sit in one ring, since one of those is honest.
+`a_primary_whose_votes_no_leader_gets_is_reported_for_replacement_whatever_it_says` tests that. A liar that votes under all but f leaders stays, as one of the f.
 
 A lying joiner still holds up a repair. Ordering a second joiner early would copy every large ring twice or more, just when it lacks a member. Judging a joiner by storage challenges was not tried.
 
