@@ -17,6 +17,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [An overloaded narrow link](an-overloaded-narrow-link.md): a loss that was a timeout, and why a slower pacer made each save dearer
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
 - [A guided build](a-guided-build.md): training on the lab's load, and why the counts are easily ignored
+- [Late acknowledgements](late-acknowledgements.md): fewer packets for votes, and why the pacer cannot bear them
 - [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are
 - [One deadline for a leader](one-deadline.md): measured delay with no cap, and late blocks that get fewer
 - [Leaving a leader](leaving-a-leader.md): resigning, doubts, and couriers for new clients
