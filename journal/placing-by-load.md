@@ -8,7 +8,22 @@ With a policy, a hot project split only if its names could be shown, after 70 s,
 
 ## Figures
 
-FIGURES
+All are from a machine with a load average of 100 to 250, in the development profile. **No run on an idle machine was made.**
+
+LIGHT
+
+`hot-project.toml --load 0.04` with 32 projects, 32 primaries and a limit of 80 updates a second, which is the default's proportion. The target is three groups within 30 s.
+
+| | first split | leaders in three groups | all seats moved |
+|---|---|---|---|
+| 569b872d, by default | never | never | never |
+| the same with a policy and `--split-by-name`, in a model's study | 70 s | two after 97 s | 130 s |
+| now, one run | 15 s | 33 s | 60 s |
+
+It ended as four rings. From 42 s on, with moves still under way, the busiest primary took 1.85 times the mean, against a target of 1.4. At that load most of a primary's time is fixed, and one group had nothing to do.
+Each handover took 5 to 9 s there. Between four near sites it took 2.5.
+
+With no setting at all, eight copies of 15,000 small files into one project split it after 13 s, at `p`.
 
 ## A policy that nobody signs
 
