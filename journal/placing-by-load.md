@@ -10,7 +10,8 @@ With a policy, a hot project split only if its names could be shown, after 70 s,
 
 All are from a machine with a load average of 100 to 250, in the development profile. **No run on an idle machine was made.**
 
-LIGHT
+**The light load is not judged.** The target is 1.25 times the cores of 8 primaries on 32. Three pairs gave 0.99, 1.48 and 1.13 before, and 1.64, 1.24 and 1.32 now. But the servers got under three cores whatever they asked for, and the median excess
+was up to 5 s, with 739 saves unanswered in the last run of the new build. So these show nothing either way. A model's study measured 1.2 with one group in use.
 
 `hot-project.toml --load 0.04` with 32 projects, 32 primaries and a limit of 80 updates a second, which is the default's proportion. The target is three groups within 30 s.
 
