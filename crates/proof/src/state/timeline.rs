@@ -132,6 +132,11 @@ impl Timeline {
         self.lost.iter().any(|(start, end)| (*start..*end).contains(&time))
     }
 
+    /// Whether a recovery may have dropped what the ring did at some time between these two.
+    pub fn has_lost_any(&self, from: Time, until: Time) -> bool {
+        self.lost.iter().any(|(start, end)| *start <= until && from < *end)
+    }
+
     /// The steady time of one of the ring's headers, given its time. It may be too late, but never too early.
     pub fn steady(&self, time: Time) -> Time {
         let starts = self.past.iter().map(|span| span.start).chain([self.present]);
