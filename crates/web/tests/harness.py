@@ -1,5 +1,6 @@
 """A real cluster with a real `keel web`, and a real browser."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -9,7 +10,7 @@ import time
 from pathlib import Path
 
 from selenium import webdriver
-from selenium.common.exceptions import WebDriverException
+from selenium.common.exceptions import StaleElementReferenceException, WebDriverException
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.by import By
 
@@ -130,9 +131,15 @@ class Browser(webdriver.Chrome):
     def tab_to(self, words):
         for _ in range(60):
             self.type(Keys.TAB)
-            if self.switch_to.active_element.accessible_name.strip().startswith(words):
+            if self.focused_name().startswith(words):
                 return
         raise AssertionError(f"the Tab key does not reach {words!r}")
+
+    def focused_name(self):
+        """A page that refreshes itself may replace the element between the two requests."""
+        while True:
+            with contextlib.suppress(StaleElementReferenceException):
+                return self.switch_to.active_element.accessible_name.strip()
 
     def download(self, click):
         """Returns the file that this click saves."""
