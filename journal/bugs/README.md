@@ -16,6 +16,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 | CI | the project's own checks |
 | F or N, and a letter | new fixes and new rules |
 | PU, LS, RC, SC | other systems' reports, the study of losses, a checked record, and large states |
+| DV, GU, CU, SE, LR | devices and grants, guards, catching up, secondaries, and the rate |
 | WN, JA | the manual's warnings, and what this journal admitted |
 
 ## Open
@@ -24,9 +25,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
 - [CL46](CL46.md): while a split project's first ring is down, a mount of another ring's folder can rename nothing
 - [CL60](CL60.md): a sync from Keel conflicts with itself when it replaces hard links of one file
-- [CL63a](CL63a.md): `rclone --s3-version-at` gives older bytes for a time that a recovery lost
-- [CO38](CO38.md): small files drive a primary with a very small disk to 0 bytes
 - [CO42](CO42.md): `ok-to-stop` counts a member whose every second sync is slow
+- [CU2](CU2.md): a replay brought erased bytes to a member that never had them
 - [FC12](FC12.md): an upload makes another program's `open` fail
 - [FE2a](FE2a.md): after a rename elsewhere in the mount, a new folder's rename needs twice its size in quota
 - [FG4](FG4.md): S3 tools do not remove a folder that was saved under umask 027
@@ -34,8 +34,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FM9](FM9.md): one file that the quota refuses stops renames in the whole mount
 - [FM23](FM23.md): sites that take turns through a pipe get a conflict's copy at each turn
 - [FR23](FR23.md): `recover` fails for a loss of bytes that its plan announced
-- [FS15a](FS15a.md): members that lose a version's bytes free the one before, if it has just expired
-- [FU3a](FU3a.md): an erased version stays on a member, if it would have expired meanwhile
 - [G4b](G4b.md): an overload of minutes takes about a minute to clear
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
@@ -52,7 +50,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K73](K73.md): memory grows under a steady load, and takes a small secondary past its limit
 - [K76](K76.md): a test of S3 times out on a starved machine
 - [K112](K112.md): planted bugs survive their tests
-- [K117](K117.md): `recover` gives up during a slow copy of a ring's state
 - [KC2c](KC2c.md): a member that is behind and has almost no space frees none, whatever is deleted
 - [KD7a](KD7a.md): content that travels with a read or an update can still be repeated on a slow link
 - [KH20d](KH20d.md): an owner with many keys can put off their removal from a split project's later rings
@@ -62,9 +59,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [ND4](ND4.md): a file that the quota refused stays refused after it is made small
 - [ND5](ND5.md): a watch commits a marker before an unwatched output, whose mode was set afterwards
 - [NO1](NO1.md): sites that were given up confirm saves again, on their own secondaries' word
-- [NO4a](NO4a.md): a restore undoes a revocation whose last signature no signer of the recovery saw
-- [NO8](NO8.md): a file that was moved to another project gets no fallback
-- [NR7a](NR7a.md): some of an owner's reads change no key after a revocation
+- [NO8a](NO8a.md): a file that was moved to other servers gets no fallback
 - [NR8](NR8.md): at a site that is cut off, someone else's project makes a member's list fail
 - [OP38b](OP38b.md): an earlier release's recovery key is an owner until an owner's first command
 - [OP38c](OP38c.md): Python is not told that its save has removed the last recovery key
@@ -75,8 +70,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PU10](PU10.md): DuckDB cannot write partitions to a new `keel://` folder
 - [PU13](PU13.md): tools stop in a mount for want of a named pipe or a hard link
 - [PU16](PU16.md): abandoned S3 uploads fill a quota, and are shown as files
-- [SC1](SC1.md): a member that refills one ring is accused in its others
-- [SC2](SC2.md): a member that was away copies the state again and again
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
 
 ## Fixed, no bug, or a limit
@@ -181,6 +174,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL61](CL61.md): `cp -r` within Keel took away a folder's mode 700
 - [CL62](CL62.md): `rclone purge` succeeded, and left an object live with a snapshot's old bytes
 - [CL63](CL63.md): `rclone --s3-version-at` gave older bytes for the time of an erased version
+- [CL63a](CL63a.md): `rclone --s3-version-at` gave older bytes for a time that a recovery lost
 - [CL64](CL64.md): without `-r`, `restore` and `rm` of a folder succeeded and touched no file
 - [CL65](CL65.md): `diff` hid a folder's permissions, which `publish` then changed
 - [CL66](CL66.md): in a shared folder, `sync` reported a `chmod` that had failed
@@ -243,9 +237,20 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO35](CO35.md): with no quorum, a lagging secondary hid a snapshot
 - [CO36](CO36.md): setting small files aside used up the inodes, and stopped every primary
 - [CO37](CO37.md): setting private versions aside filled a nearly full survivor
+- [CO38](CO38.md): small files drove a primary with a very small disk to 0 bytes
 - [CO39](CO39.md): setting a version aside deleted the copy of the same bytes from another project
 - [CO40](CO40.md): a survivor that stopped while it set versions aside never finished
 - [CO41](CO41.md): a member that had copied a state freed nothing for an hour
+- [CU1](CU1.md): a member counted though a file of its map was gone
+- [DV1](DV1.md): `unshare` in a private project left the person's other device
+- [DV2](DV2.md): whoever may only add could not copy a database
+- [DV3](DV3.md): whoever may only add could hide another's folder
+- [DV4](DV4.md): `accept-loss` made a lost right with an end into a lasting one
+- [DV5](DV5.md): `keel cp -` left an old log beside a new database
+- [DV6](DV6.md): no database could be saved where a split cut the names that begin like it
+- [DV7](DV7.md): whoever may only add could push out a deleted file's versions
+- [DV8](DV8.md): after a recovery, a used invitation made any new key a device
+- [DV9](DV9.md): `admin revoke` of a device's key left its person her rights
 - [FC1](FC1.md): `get`, `cat` and `copy` called a live file missing
 - [FC2](FC2.md): programs that used to save exited with 0, and saved nothing
 - [FC3](FC3.md): with zstd, `discard` saved the file
@@ -424,9 +429,11 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FS9](FS9.md): after a secondary's restart, an erased version stayed in its cache
 - [FS10](FS10.md): one unreadable file of one ring's map kept a primary out of all its rings
 - [FS11](FS11.md): a nearly full survivor gave up a file's last readable version
+- [FS12](FS12.md): a short surge split a ring that was already busy
 - [FS13](FS13.md): `ok-to-stop` counted a member whose disk was so slow that the ring then stalled
 - [FS14](FS14.md): a small disk that small files had filled stayed full after they were deleted
 - [FS15](FS15.md): a survivor that caught up just before a recovery sets no replaced version aside
+- [FS15a](FS15a.md): members that lost a version's bytes freed the one before, if it had just expired
 - [FT1](FT1.md): `fs.put(".", folder)` saved one folder deeper
 - [FT2](FT2.md): a file that was committed in a transaction made it discard the others
 - [FT3](FT3.md): a sound worker failed its parent
@@ -443,6 +450,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FU1](FU1.md): `recover` left out a second administrator's lost order for a group
 - [FU2](FU2.md): after a restore, a renamed folder crowded out an edited file's only bytes
 - [FU3](FU3.md): after a restore, an erased file was back as a plain file
+- [FU3a](FU3a.md): an erased version stayed on a member, if it would have expired meanwhile
 - [FU4](FU4.md): content flooded a slow link, so a member that its ring needed never voted
 - [G1](G1.md): a stranger who sent 20 kB a second stopped the replacement of dead servers
 - [G1a](G1a.md): beside a stranger's flood, an enrolled user can wait among the strangers
@@ -559,6 +567,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K116-memory](K116-memory.md): a slow disk took a small secondary past its memory
 - [K116-mount](K116-mount.md): after SIGTERM, a mount waited for good for a file that was closed
 - [K116-starved](K116-starved.md): two tests of the commands failed on a starved machine
+- [K117](K117.md): `recover` gives up during a slow copy of a ring's state
 - [KA1](KA1.md): a server that was killed in its first start never started again
 - [KA2](KA2.md): a large transfer deadlocked when the check of the catalog fell due
 - [KA3](KA3.md): a recovery left a former member fenced
@@ -758,14 +767,23 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [ND2](ND2.md): a watch committed a marker before its output, if the job's log was closed last
 - [ND3](ND3.md): a watch downloaded a marker before its output, whose mode was set afterwards
 - [ND6](ND6.md): in a mount, a marker overtook its output while another thread started child processes
+- [ND6a](ND6a.md): in a mount, a marker overtook an output of which a slow child had a descriptor
 - [ND8](ND8.md): a watch sent a marker 5 s before an output that was made with `O_TMPFILE`
 - [ND9](ND9.md): a sync replaced a database beside an old log that was excluded
+- [NF1](NF1.md): a confirmation gave the new key to a revoked member
+- [NF2](NF2.md): a member on a slow link kept neither version of a file
+- [NF3](NF3.md): a confirmation kept an owner whom the keyring had demoted
+- [NF4](NF4.md): `accept-loss` could lower its own user before her other changes
+- [NF5](NF5.md): after one `admin confirm`, every later `project restore` locked the members out
+- [NF6](NF6.md): `accept-loss` misled an owner who had been demoted
 - [NO2](NO2.md): `salvage` exported a part of a split project, and exited with 0
 - [NO3](NO3.md): `recover` skipped its minute if the quorum had been cut off before it was stopped
 - [NO4](NO4.md): a signer who had kept a revocation signed the recovery that undid it
+- [NO4a](NO4a.md): a restore undid a revocation whose last signature no signer of the recovery saw
 - [NO5](NO5.md): one damaged node made `salvage` leave out every later file
 - [NO6](NO6.md): `salvage` exited with 0 when damage had cost it confirmed saves
 - [NO7](NO7.md): a version that was erased long before it was due was kept
+- [NO8](NO8.md): a file that was moved to another project got no fallback
 - [NR1](NR1.md): a removed recovery key took over an unconfirmed project
 - [NR2](NR2.md): a confirmation did not show who was in a group
 - [NR3](NR3.md): an owner's `ls` forked the keyring of an unconfirmed project
@@ -773,6 +791,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [NR5](NR5.md): after a lost handover, nobody could confirm a private project
 - [NR6](NR6.md): a confirmation ended a recovery key in silence
 - [NR7](NR7.md): a promoted owner's commands changed no key after a revocation
+- [NR7a](NR7a.md): some of an owner's reads changed no key after a revocation
 - [NR9](NR9.md): a lost `unshare` stayed lost in a project that the recovery left removed
 - [OP1](OP1.md): a server whose address was changed as the manual said never came back
 - [OP2](OP2.md): `ok-to-stop` counted a member whose disk was full
@@ -865,9 +884,13 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PC14](PC14.md): after many changes of administrators, `rotate` failed half way and no server could be replaced
 - [PC15](PC15.md): three deletes of a watch waited for each other
 - [PU1](PU1.md): another mount saw a job's marker before the output that was closed first
+- [PU1a](PU1a.md): after a power cut, a mount saved a marker whose output was lost
 - [PU2](PU2.md): after `gzip` in a mount, Keel deleted the source before it had the result
 - [PU3](PU3.md): a watch delivered an instrument's "done" file before its data
+- [PU3b](PU3b.md): in a watch, a marker passed a file in conflict
+- [PU3c](PU3c.md): a plain sync or copy sent a marker before its data
 - [PU4](PU4.md): a synced SQLite database came back with 10 of its 210 rows, and `verify` agreed
+- [PU4a](PU4a.md): a copy parted a database from its log
 - [PU5](PU5.md): a data set in which one file was a link read back with half of its rows
 - [PU6](PU6.md): a request with its bucket in the host name acted on another project
 - [PU8](PU8.md): on a shared FUSE disk, `sync` unlinked a file that another machine was writing
@@ -887,6 +910,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PY7](PY7.md): `fs.get` wrote outside its folder
 - [RC1](RC1.md): a follower that copied a state across a change of leader set its whole cache aside
 - [RC2](RC2.md): a folder that a member was killed in stayed `.unfinished` for good
+- [RT2](RT2.md): Python, the Rust library and a race gave a file a folder's name
 - [RT3](RT3.md): the site saved a new file whose path had `..` in it
 - [RT4](RT4.md): `mv` of a list moved a folder into itself
 - [RT5](RT5.md): `get` could write two names to one file, or replace a file with unsynced bytes
@@ -901,6 +925,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [RV8](RV8.md): `fs.put` left out a link to a folder
 - [RV9](RV9.md): `restore -r` gave an old file a live folder's name
 - [RV10](RV10.md): a save from a pipe turned a file of mode 600 into one that downloads as 644
+- [SC1](SC1.md): a member that refills one ring is accused in its others
+- [SC2](SC2.md): a member that was away copies the state again and again
+- [SE1](SE1.md): a secondary that restarts as keeper never fetches the map
 - [SN1](SN1.md): `publish` could not remove a file from a private project
 - [SN2](SN2.md): a version that S3 had once undeleted could be neither erased nor expired
 - [SN3](SN3.md): five commands took a version that a snapshot kept for gone
