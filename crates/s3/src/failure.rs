@@ -66,6 +66,13 @@ impl Failure {
         self
     }
 
+    /// What a bulk delete is told in place of one object's failure. "Not saved" would promise that it deleted nothing.
+    pub fn of_one_object(mut self) -> Self {
+        let why = self.0.message().unwrap_or_default().replace("not saved: ", "");
+        self.0.set_message(format!("some of the objects may have been deleted, and one failed: {why}"));
+        self
+    }
+
     /// What a retry is told in place of this failure, if it could not cancel its call.
     pub fn of_one_attempt(self) -> Self {
         let why = self.0.message().unwrap_or_default();

@@ -19,6 +19,9 @@ use crate::failure::{Failure, Result, fail};
 const MOST_OBJECTS: usize = 1000;
 const KEYS_AT_ONCE: usize = 256;
 
+/// What became of one object of a bulk delete.
+type Outcome = Result<Deletion, (ObjectIdentifier, Failure)>;
+
 struct Deletion {
     reply: DeletedObject,
     /// False if there was nothing to delete, or a version was erased.
@@ -67,20 +70,30 @@ pub async fn delete_objects(
         keys.entry(object.key.clone()).or_default().push(object);
     }
     let results = stream::iter(keys).map(|(_, objects)| delete_in_turn(bucket, objects, &headers));
-    let (mut deleted, mut errors) = (Vec::new(), Vec::new());
     let is_retry = Attempt::of(&headers, "").is_retry;
     let results = results.buffered(KEYS_AT_ONCE).concat().await;
     bucket.drop_emptied_folders(results.iter().flatten().filter_map(Deletion::emptied_path)).await;
+    let mut output = report(results, is_retry)?;
+    if input.delete.quiet == Some(true) {
+        output.deleted = Some(Vec::new());
+    }
+    Ok(S3Response::new(output))
+}
+
+/// Lists what became of each object, unless one's failure must fail the whole call.
+fn report(results: Vec<Outcome>, is_retry: bool) -> Result<DeleteObjectsOutput> {
+    let (mut deleted, mut errors) = (Vec::new(), Vec::new());
     for result in results {
         match result {
-            Ok(_) if input.delete.quiet == Some(true) => {}
             Ok(deletion) => deleted.push(deletion.reply),
             // No SDK retries an error inside a success, and some tools never look at one.
-            Err((_, failure)) if !failure.is_final() => return Err(failure),
+            Err((_, failure)) if !failure.is_final() => return Err(failure.of_one_object()),
             // The name may now mean another project.
-            Err((_, failure)) if *failure.0.code() == S3ErrorCode::NoSuchBucket => return Err(failure),
+            Err((_, failure)) if *failure.0.code() == S3ErrorCode::NoSuchBucket => {
+                return Err(failure.of_one_object());
+            }
             // A retry that is denied cannot cancel its call, so it must not report a failure for good.
-            Err((_, failure)) if is_retry && failure.is_denial() => return Err(failure),
+            Err((_, failure)) if is_retry && failure.is_denial() => return Err(failure.of_one_object()),
             Err((object, Failure(error))) => errors.push(Error {
                 code: Some(error.code().as_str().to_owned()),
                 message: error.message().map(str::to_owned),
@@ -89,18 +102,14 @@ pub async fn delete_objects(
             }),
         }
     }
-    Ok(S3Response::new(DeleteObjectsOutput {
-        deleted: Some(deleted),
-        errors: Some(errors),
-        ..Default::default()
-    }))
+    Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
 }
 
 async fn delete_in_turn(
     bucket: Bucket<'_>,
     objects: Vec<ObjectIdentifier>,
     headers: &HeaderMap,
-) -> Vec<Result<Deletion, (ObjectIdentifier, Failure)>> {
+) -> Vec<Outcome> {
     let mut results = Vec::new();
     for object in objects {
         let ObjectIdentifier { key, version_id, e_tag, last_modified_time, size } = object.clone();
@@ -152,4 +161,26 @@ async fn delete(
         delete_marker_version_id: render::id(marker),
     };
     Ok(Deletion { reply, left_a_folder })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bulk_delete_that_deleted_an_object_never_says_not_saved() {
+        let removed = keel_client::Error::NotFound("not saved: the project has just been removed".into());
+        for (error, code) in [
+            (keel_client::Error::NotSent, S3ErrorCode::ServiceUnavailable),
+            (keel_client::Error::Stalled(Default::default()), S3ErrorCode::ServiceUnavailable),
+            (removed, S3ErrorCode::NoSuchBucket),
+        ] {
+            let deleted = Deletion { reply: DeletedObject::default(), left_a_folder: false };
+            let results = vec![Ok(deleted), Err((ObjectIdentifier::default(), error.into()))];
+            let Failure(told) = report(results, false).unwrap_err();
+            let message = told.message().unwrap();
+            assert!(!message.contains("not saved") && message.contains("may have been deleted"), "{message}");
+            assert_eq!(*told.code(), code);
+        }
+    }
 }
