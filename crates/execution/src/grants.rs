@@ -123,7 +123,11 @@ impl Execution {
             return Ok(false);
         }
         let condition = match request.op.plain() {
-            Op::ClearName(path) => return Ok(may_add(path)),
+            Op::ClearName(path) => {
+                // Between rings, a save also clears the folders above her own.
+                let is_below = |grant: &Grant| grant.right == Right::Add && grant.folder.starts_with(path);
+                return Ok(may_add(path) || path.ends_with('/') && grants.iter().any(is_below));
+            }
             Op::Save { condition, .. } => *condition,
             Op::Call(call) => match &call.action {
                 Action::Save { condition, .. } | Action::CompleteFromPart { condition, .. } => *condition,
