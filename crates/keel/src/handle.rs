@@ -114,10 +114,11 @@ impl Keel {
         Self(self.0.for_one_call())
     }
 
-    /// The same user, who may give a file and a folder one name, as S3 does. No disk can hold such a pair.
-    pub fn with_any_names(&self) -> Self {
+    /// The same user, who may give a file and a folder each name that both kinds have among these paths, as S3 does. No disk
+    /// can hold such a pair.
+    pub fn keeping_pairs(&self, paths: &[String]) -> Self {
         let mut keel = self.clone();
-        keel.0.user = keel.0.user.with_any_names();
+        keel.0.user = keel.0.user.keeping_pairs(paths.iter());
         keel
     }
 

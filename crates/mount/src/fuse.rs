@@ -400,6 +400,7 @@ impl Filesystem for Fuse {
         let caller = Caller::of(request);
         let name = or_reply!(reply, text(name));
         self.run(|shared| async move {
+            or_reply!(reply, shared, parent, shared.volume.check_way_to((parent.0, &name)).await);
             or_reply!(reply, shared, parent, shared.require_writable(caller, parent.0).await);
             or_reply!(reply, shared, parent, shared.volume.remove(parent.0, &name, true).await);
             reply.ok();
@@ -428,6 +429,9 @@ impl Filesystem for Fuse {
             self.0.volume.note_replacer(source, target, &self.0.caller(request.pid(), target));
         }
         self.run(|shared| async move {
+            for place in [(parent.0, name.as_str()), (new_parent.0, new_name.as_str())] {
+                or_reply!(reply, shared, parent, shared.volume.check_way_to(place).await);
+            }
             let is_allowed = shared.require_movable(caller, (parent.0, &name), new_parent.0);
             or_reply!(reply, shared, parent, is_allowed.await);
             let rename = shared.volume.rename((parent.0, &name), (new_parent.0, &new_name), flags.is_empty());

@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextvars import ContextVar
 from datetime import timedelta
 from functools import partial
@@ -67,10 +67,11 @@ class Keel:
         return call[1] if call is not None and call[0] is self else None
 
     @contextlib.contextmanager
-    def _one_call(self, any_names: bool = False) -> Iterator[None]:
-        """Within it, only the first read takes a round trip between sites. `any_names` is as in S3."""
+    def _one_call(self, shared_names: Sequence[str] = ()) -> Iterator[None]:
+        """Within it, only the first read takes a round trip between sites. Both kinds may have `shared_names`."""
         native = self._of_the_call() or self._native.get().for_one_call()
-        token = _call.set((self, native.with_any_names() if any_names else native))
+        paths = [path for name in shared_names for path in (name, f"{name}/")]
+        token = _call.set((self, native.keeping_pairs(paths) if paths else native))
         try:
             yield
         finally:

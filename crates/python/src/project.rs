@@ -59,8 +59,8 @@ impl Keel {
         Self(Owned::new(self.0.for_one_call()))
     }
 
-    fn with_any_names(&self) -> Self {
-        Self(Owned::new(self.0.with_any_names()))
+    fn keeping_pairs(&self, paths: Vec<String>) -> Self {
+        Self(Owned::new(self.0.keeping_pairs(&paths)))
     }
 
     fn is_secret(&self, start: Vec<u8>) -> Call {

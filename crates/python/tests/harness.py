@@ -29,7 +29,7 @@ def run(*command, **options):
 
 def pipe_by_any_name(fs, files):
     """Saves files even if one then shares its name with a folder, as S3 may."""
-    with fs.keel._one_call(any_names=True):
+    with fs.keel._one_call([path.split("/")[1] for path in files]):
         for path, data in files.items():
             name, _, inside = path.partition("/")
             fs.keel.project(name).write(inside, data)

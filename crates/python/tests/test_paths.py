@@ -236,3 +236,13 @@ def test_no_download_makes_a_folder_that_a_shell_was_meant_to_expand(fs, name, t
         (tmp_path / "home/a").unlink()
     fs.get(path, "./$a")
     assert sorted(os.listdir()) == ["$a", "home"]
+
+
+def test_a_copy_keeps_a_pair_and_makes_no_other(fs, name):
+    """GU2."""
+    pipe_by_any_name(fs, {f"{name}/src/{path}": b"" for path in ["p", "p/q", "other/f"]})
+    fs.pipe({f"{name}/to/other": b"", f"{name}/file": b""})
+    for target in ["to", "file"]:
+        with pytest.raises(OSError, match="in the way|another path has changed"):
+            fs.copy(f"{name}/src/", f"{name}/{target}/", recursive=True)
+    assert not {f"{name}/to/other/f", f"{name}/file/p", f"{name}/file/p/q"} & set(fs.find(name))

@@ -68,7 +68,9 @@ impl<'a> Shell<'a> {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let mut options = keel::Options::default();
             options.profile = Some(self.profile.folder().into());
-            let keel = keel::Keel::open_with(options).await.unwrap().with_any_names();
+            let top = path.split('/').next().unwrap();
+            let keel =
+                keel::Keel::open_with(options).await.unwrap().keeping_pairs(&[top.into(), format!("{top}/")]);
             let project = keel.project("demo").await.unwrap();
             project.write(path, text.to_owned(), keel::Condition::Always).await.unwrap();
         });

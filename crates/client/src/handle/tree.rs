@@ -5,14 +5,17 @@ use std::sync::Arc;
 
 use futures_util::future::try_join_all;
 use keel_proof::limits::PATH_BYTES;
-use keel_proof::provided::{Names, folder_names};
-use keel_proof::{Key, KeyRange, Op, Outcome, ProjectId, Refusal, Request, Ruleset};
+use keel_proof::provided::{Guard, Names, folder_names};
+use keel_proof::{Condition, Key, KeyRange, Op, Outcome, ProjectId, Refusal, Request, Ruleset};
 
 use super::{Client, User};
 use crate::{Certified, Error, SignedUpdate};
 
 /// How often an update's names are cleared, if other clearings keep changing its ring's stamp.
 const CLEARINGS: usize = 8;
+
+/// Half of those that an update may have.
+const GUARDS_ABOVE_A_PAIR: usize = 16;
 
 /// See [`User::keeping_a_tree`].
 #[derive(Default)]
@@ -22,8 +25,15 @@ pub(super) struct Tree {
 }
 
 impl Tree {
-    fn exempts(&self, path: &str) -> bool {
-        !self.pairs.is_empty() && folder_names(path).chain([path]).any(|name| self.pairs.contains(name))
+    /// The outermost pair at or above this path.
+    fn pair_of<'a>(&self, path: &'a str) -> Option<&'a str> {
+        if self.pairs.is_empty() {
+            return None;
+        }
+        folder_names(path)
+            .chain([path])
+            .filter(|name| self.pairs.contains(*name))
+            .min_by_key(|name| name.len())
     }
 }
 
@@ -70,10 +80,20 @@ impl User {
         else {
             return op;
         };
-        if op.made_paths(key).any(|path| tree.exempts(path)) || !self.client.checks_guards(key) {
+        if !self.client.checks_guards(key) {
             return op;
         }
-        op.with_names(Names::Tree)
+        let Some(pair) = op.made_paths(key).find_map(|path| tree.pair_of(path)).map(String::from) else {
+            return op.with_names(Names::Tree);
+        };
+        // The ring then checks no name, so those above the pair need guards.
+        let ring = self.client.ring_of(key).ok();
+        let above = folder_names(&pair)
+            .filter(|name| self.client.ring_of(&Key::new(key.project, *name)).ok() == ring);
+        let guards = Vec::from_iter(
+            above.take(GUARDS_ABOVE_A_PAIR).map(|name| Guard::Path(name.into(), Condition::Absent)),
+        );
+        op.provided(guards)
     }
 
     /// Submits a signed update. It may be called again for the same request, which then gets its first outcome.

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use super::{Stat, State, Volume};
 use crate::Result;
 use crate::freshness::{Need, Stamp};
-use crate::tree::{Inode, ROOT, Standing, name_of};
+use crate::tree::{Inode, ROOT, Standing, folders_of, name_of};
 
 /// The kernel does not ask before it refuses to open a folder for writing, so this is short.
 const KEPT_FOR: Duration = Duration::from_millis(100);
@@ -34,8 +34,32 @@ impl Volume {
     /// As [`Self::lookup`], for the kernel.
     pub async fn lookup_by_kept_names(&self, parent: Inode, name: &str) -> Result<Option<Stat>> {
         let need = self.need_to_show()?;
-        self.check_way_for(parent, need).await?;
-        self.lookup_for(parent, name, need).await
+        match self.check_way_for(parent, need).await {
+            // Linux does not look the names up again for `mkdir`, whose caller must hear that the folder is missing.
+            Err(_) if self.is_missing(parent, need).await == Ok(true) => Ok(None),
+            Err(error) => Err(error),
+            Ok(()) => self.lookup_for(parent, name, need).await,
+        }
+    }
+
+    /// As [`Self::check_way`], for a folder that a call names, and that the kernel has not looked up.
+    pub async fn check_way_to(&self, (parent, name): (Inode, &str)) -> Result<()> {
+        self.check_way(self.folder_at((parent, name)).unwrap_or(parent)).await
+    }
+
+    /// Whether no folder has this one's path now.
+    async fn is_missing(&self, folder: Inode, need: Need) -> Result<bool> {
+        let top = self.state.lock().tree.node(ROOT)?.path.len();
+        let path = self.state.lock().tree.node(folder)?.path.clone();
+        let mut parent = ROOT;
+        for name in folders_of(&path).filter(|it| it.len() > top).map(name_of) {
+            self.know(parent, name, need).await?;
+            match self.state.lock().tree.child(parent, name)? {
+                Some(child) => parent = child,
+                None => return Ok(true),
+            }
+        }
+        Ok(false)
     }
 
     /// Fails with `ESTALE` if this is a folder to which the kernel has come by an outdated name.
