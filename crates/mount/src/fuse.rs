@@ -30,6 +30,9 @@ use crate::{Error, Message};
 /// A thread's id has at most 22 bits.
 const OPENER_SHIFT: u32 = 42;
 
+/// Among the flags of an open for `execve`. The kernel itself asks only that someone may run the file.
+const FMODE_EXEC: i32 = 0x20;
+
 /// The size of the reads and writes that programs should make. Python takes it as the size of each file's buffer.
 const TRANSFER_BYTES: u32 = 128 * 1024;
 /// What `df` shows for a project without a quota.
@@ -445,9 +448,10 @@ impl Filesystem for Fuse {
         let writes = flags.acc_mode() != OpenAccMode::O_RDONLY;
         let thread = request.pid();
         let open = move |shared: &Shared, reply: ReplyOpen| {
-            if writes {
+            if writes || flags.0 & FMODE_EXEC != 0 {
+                let wanted = if writes { AccessFlags::W_OK } else { AccessFlags::X_OK };
                 let stat = or_reply!(reply, shared, inode, shared.volume.stat(inode.0));
-                or_reply!(reply, shared, inode, caller.require(AccessFlags::W_OK, stat));
+                or_reply!(reply, shared, inode, caller.require(wanted, stat));
             }
             or_reply!(reply, shared, inode, shared.volume.open(inode.0, writes));
             reply.opened(shared.new_handle(writes, thread), shared.note_open(thread, inode.0, flags));

@@ -57,3 +57,19 @@ fn a_copy_goes_into_a_folder_that_the_nearest_server_did_not_show() {
          test $? = 2 -a $(keel cat keel://demo/new/f) = theirs"
     ));
 }
+
+/// GU5. No pipe holds so many bytes, so the folder is made after the copy has begun to read.
+#[test]
+fn a_copy_does_not_start_again_once_it_has_read_a_stream() {
+    let cluster = Cluster::start();
+    Shell::new(&cluster).script(
+        "echo b > b; mkfifo pipe
+         job() { head -c 2000000 /dev/zero; keel cp b keel://demo/$1/ >&2; }
+         code=0; job out | keel cp - keel://demo/out || code=$?
+         test $code = 4
+         job named > pipe &
+         code=0; keel cp pipe keel://demo/named || code=$?
+         test $code = 4
+         test \"$(keel ls -r keel://demo/ | grep -E 'named|out' | xargs)\" = 'named/b out/b'",
+    );
+}

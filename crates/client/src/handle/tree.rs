@@ -7,6 +7,7 @@ use futures_util::future::try_join_all;
 use keel_proof::limits::PATH_BYTES;
 use keel_proof::provided::{Guard, Names, folder_names};
 use keel_proof::{Condition, Key, KeyRange, Op, Outcome, ProjectId, Refusal, Request, Ruleset};
+use tokio::time::{Instant, sleep};
 
 use super::{Client, User};
 use crate::{Certified, Error, SignedUpdate};
@@ -104,12 +105,18 @@ impl User {
     pub async fn submit(&self, signed_update: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
         let is_repeat = signed_update.was_sent();
         let mut update = signed_update.clone();
-        for _ in 0..CLEARINGS {
+        let mut began = Instant::now();
+        for clearings in 0..CLEARINGS {
             let outcome = self.submit_with_room(&update).await?;
             let stamp = match outcome.value {
                 Outcome::Refused(Refusal::Uncleared(stamp)) => stamp,
                 _ => return self.unless_in_the_way(update.request(), outcome),
             };
+            // Two rivals that keep in step would change each other's stamp every time.
+            if clearings > 0 && keel_net::entropy().0[0].is_multiple_of(2) {
+                sleep(2 * began.elapsed()).await;
+            }
+            began = Instant::now();
             update = self
                 .session
                 .successor_as(&update, update.request().op.clone().with_names(Names::Cleared(stamp)));

@@ -107,6 +107,17 @@ fn w28_whoever_may_add_creates_in_her_folder_and_does_nothing_else() {
     assert_eq!((ring.deposit(GUEST, "raw/f"), ring.shown(GUEST)), (DENIED, None));
 }
 
+/// GU1.
+#[test]
+fn w28_whoever_may_add_clears_the_folders_above_her_own_and_no_other_name() {
+    let mut ring = Ring::with_project();
+    ring.give(GUEST, "course/inbox/", Right::Add, None);
+    let mut clear =
+        |name: &str| ring.run(GUEST, file(name.trim_end_matches('/')), Op::ClearName(name.into()));
+    assert_eq!(["course/", "course/inbox/"].map(&mut clear), [DONE; 2]);
+    assert_eq!(["course", "course/in/", "course/marks/", "other/"].map(&mut clear), [DENIED; 4]);
+}
+
 #[test]
 fn w28_a_grant_is_in_no_block_from_its_end_on_and_leaves_her_other_rights() {
     let mut ring = Ring::with_project();

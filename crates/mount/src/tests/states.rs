@@ -74,6 +74,39 @@ fn a_mount_shows_at_once_what_its_profile_has_seen() {
     });
 }
 
+/// Has the kernel keep the name of the folder `d`, which another program of the user's then removes.
+async fn kept_and_removed(here: &Site, there: &Site) -> Inode {
+    there.volume.sync(there.mkdir("d").await.unwrap()).await.unwrap();
+    here.fake.see_all();
+    let folder = here.find("d").await.unwrap();
+    there.remove("d", true).await.unwrap();
+    there.volume.sync(ROOT).await.unwrap();
+    here.fake.see_all();
+    here.volume.keep_name(folder);
+    folder
+}
+
+/// GU3.
+#[test]
+fn a_call_that_names_a_removed_folder_by_its_kept_name_must_look_again() {
+    with_seeds(10, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        kept_and_removed(&here, &there).await;
+        assert_eq!(here.volume.check_way_to((ROOT, "d")).await, Err(Errno::STALE.into()));
+        assert_eq!(here.find("d").await, Err(Errno::NOENT.into()));
+    });
+}
+
+/// GU4.
+#[test]
+fn a_name_below_a_removed_folder_is_missing_though_the_folders_name_is_kept() {
+    with_seeds(10, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        let folder = kept_and_removed(&here, &there).await;
+        assert!(matches!(here.volume.lookup_by_kept_names(folder, "new").await, Ok(None)));
+    });
+}
+
 #[test]
 fn a_fresh_mount_finds_no_folder_that_was_removed() {
     with_seeds(10, async |store| {

@@ -77,7 +77,9 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     if args.writes_out() {
         return write_out(user_ctx, args.sources_in_keel(), args.version, Bytes::ALL).await;
     }
-    let mut look = if args.can_start_again() { Look::Nearby } else { Look::Fresh };
+    // Standard input cannot be copied into a folder, so a wrong guess only changes how it fails.
+    let may_guess = args.can_start_again() || args.sources == [Place::Standard];
+    let mut look = if may_guess { Look::Nearby } else { Look::Fresh };
     let mut batch = Batch::new(user_ctx);
     let mut saved = BTreeSet::new();
     while copy(user_ctx, &args, look, &mut batch, &mut saved).await? == Ended::ByAWrongGuess {
@@ -179,7 +181,7 @@ async fn copy(
         }
         _ => false,
     };
-    if look == Look::Nearby && batch.errors().any(shows_a_folder) {
+    if look == Look::Nearby && batch.errors().any(shows_a_folder) && args.can_start_again() {
         return Ok(Ended::ByAWrongGuess);
     }
     Ok(Ended::ForGood)
@@ -251,11 +253,12 @@ impl Args {
         }
     }
 
-    /// A pipe cannot be read twice. Standard input never is, since it cannot be copied into a folder.
+    /// A stream cannot be read twice: a second try would save an empty file.
     fn can_start_again(&self) -> bool {
         self.sources.iter().all(|source| match source {
             Place::Local(path) => path.is_file() || path.is_dir(),
-            Place::Keel(_) | Place::Standard => true,
+            Place::Keel(_) => true,
+            Place::Standard => false,
         })
     }
 
