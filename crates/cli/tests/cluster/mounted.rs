@@ -286,6 +286,7 @@ fn a_mode_keeps_the_mounts_owner_from_writing_unless_she_is_root() {
         denied python3 -c 'import os; os.open("rw/f", os.O_RDONLY | os.O_TRUNC)'
         denied touch ro/new; denied mkdir ro/new; denied ln -s f ro/new; denied rm -f ro/f; denied rmdir ro/sub
         denied mv ro/f rw/g; denied mv rw/f ro/g; denied mv rw/ro top; denied rw/f
+        echo true > rw/theirs; chmod 655 rw/theirs; denied rw/theirs; chmod u+x rw/theirs; rw/theirs
         test ! -w rw/f -a ! -w ro -a -w rw -a -x rw/run -a ! -x rw/f -a -x ro; chown 0 rw/f && exit 1
         echo c >> ro/f; mv rw/ro rw/ro2; rm -f rw/f; chmod 700 ro; touch ro/new
 END
