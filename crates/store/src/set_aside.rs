@@ -326,12 +326,24 @@ mod tests {
     use super::*;
     use crate::Config;
 
+    /// A chunk that is only queued would take more room than the test says is left.
+    fn put_on_disk(shared: &Shared, project: ProjectId, chunks: &[keel_proof::content::Chunk]) {
+        let mut packer = crate::chunks::Packer::new(shared.kept.clone());
+        for chunk in chunks {
+            let id = ChunkId { project, hash: chunk.hash };
+            shared.queue_chunk(id, &chunk.bytes);
+            packer.append(id, &chunk.bytes).unwrap();
+        }
+        packer.sync().unwrap();
+        packer.synced(true).into_iter().for_each(|packed| shared.kept.index(packed).unwrap());
+    }
+
     #[test]
     fn a_secondary_copies_a_version_only_if_room_is_left_and_a_primary_always() {
         let (folder, project) = (tempfile::tempdir().unwrap(), ProjectId(1));
         let shared = Shared::open(folder.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
         let (content, chunks) = keel_proof::content::split(Blob::from(vec![7; 1000]));
-        shared.queue_chunk(ChunkId { project, hash: content.root }, &chunks[0].bytes);
+        put_on_disk(&shared, project, &chunks);
         device::SPACE.set(Some(Space { free: 12_000, total: 100_000 }));
         let mut left_out = LeftOut::new(folder.path()).unwrap();
         let said = [Some(1001), Some(1000), None].map(|spared| {
@@ -406,7 +418,7 @@ mod tests {
             let (loose, more) = keel_proof::content::split(Blob::from(vec![7; 10]));
             chunks.extend(more);
             let id = |hash| ChunkId { project, hash };
-            chunks.iter().for_each(|it| shared.queue_chunk(id(it.hash), &it.bytes));
+            put_on_disk(&shared, project, &chunks);
             let pinned = || chunks.iter().filter(|it| shared.kept.is_pinned(&id(it.hash))).count();
             let set_free = |free: u64| device::SPACE.set(Some(Space { free: free << 20, total: 400 << 20 }));
 

@@ -279,7 +279,7 @@ fn pending_links_empty_folders_modes_and_times_are_copied_out() {
         site.kill();
         let (identity, top, machine, mounted_at) = Default::default();
         let about = crate::journal::About { identity, top, project: "lab".into(), machine, mounted_at };
-        let out = site.journal.path().join("out");
+        let out = site.journal.path().join("copies");
         std::fs::create_dir(&out).unwrap();
         crate::Journal::copy_to(&[crate::Journal { folder: site.journal.path().into(), about }], &out)
             .unwrap();
