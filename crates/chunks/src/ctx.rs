@@ -16,6 +16,7 @@ use crate::fetch::{Fetched, Fetcher, transfer};
 use crate::local_chunks::LocalChunks;
 use crate::periods::{Periods, RECEIPT_LIFETIME};
 use crate::seats::Seats;
+use crate::sent::Sent;
 use crate::supply::{Found, Request, Supply};
 use crate::unsaved::{self, Unsaved};
 use crate::unstored::Unstored;
@@ -37,6 +38,7 @@ pub struct Ctx {
     pub supply: Supply,
     pub unstored: Unstored,
     pub unsaved: Unsaved,
+    pub sent: Sent,
     /// The uploads whose offers have each chunk fetched. The intake bounds these, and removes them.
     pub offered_by: BTreeMap<ChunkId, BTreeSet<Owner>>,
     /// For each leaver, the most that the chunks which we fetched at its request may take, and when they expire.
@@ -59,6 +61,7 @@ impl Ctx {
             supply: Supply::new(refill_bytes_per_second),
             unstored: Unstored::default(),
             unsaved: Unsaved::default(),
+            sent: Sent::default(),
             offered_by: BTreeMap::new(),
             handed_over: BTreeMap::new(),
             damaged: Vec::new(),
@@ -233,7 +236,7 @@ impl Ctx {
                 self.fetcher.delivered(now, from, chunk);
                 self.fetcher.arrived(chunk, &bytes, out);
             }
-            Transfer::Here(_) | Transfer::Taken => {}
+            Transfer::Here(_) | Transfer::Taken | Transfer::SentBy(_) => {}
             Transfer::Take => self.take_over(now, from, ring, chunk, out),
             Transfer::Push { bytes, relays } => {
                 self.push(ring, chunk, &bytes, &relays, out);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Instant, Lease, Owner, PrefetchClass};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
-use keel_proof::{Blob, Hash, Invalid, ProjectId, RingId, ServerId, Time};
+use keel_proof::{Blob, Hash, Invalid, ProjectId, PublicKey, RingId, ServerId, Time};
 
 use crate::aside::Aside;
 use crate::ctx::Ctx;
@@ -49,6 +49,8 @@ pub struct Options {
     pub asker: Asker,
     /// The upload that asks for a receipt.
     pub owner: Option<Owner>,
+    /// Only the chunks that this guest has sent count (rule X15).
+    pub guest: Option<PublicKey>,
 }
 
 /// Which of the chunks that the disk lists count as held without being read back.
@@ -179,6 +181,9 @@ impl Gathering {
             }
             budget.steps -= 1;
             let Some((ChunkId { hash, .. }, size)) = self.walk.need(visited) else { break };
+            if self.options.guest.is_some_and(|guest| !ctx.sent.has(&guest, self.id(hash))) {
+                return Err(Failure::Unavailable);
+            }
             if size.is_none() && self.is_reading_index(hash, ctx, out) {
                 return Ok(Progress::Waiting);
             }

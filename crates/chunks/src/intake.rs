@@ -11,12 +11,13 @@ use std::time::Duration;
 use keel_machine::{Action, Event, Instant, Lease, Link, Notice, Owner, Part, Peer, Ticket};
 use keel_proof::content::{CHUNK_BYTES, ChunkId, Content, Visited};
 use keel_proof::{Blob, Hash, Invalid, ProjectId, PublicKey, RingId, ServerId, Signature, Time};
-use keel_wire::chunks::{Errand, OFFER_HASHES, Relay, Step, Uploader};
+use keel_wire::chunks::{Errand, OFFER_HASHES, Relay, Step, Transfer, Uploader};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 use crate::ctx::Ctx;
 use crate::errands::Errands;
+use crate::fetch::transfer;
 use crate::gather::{Budget, Failure, Gathering, Options, Progress, Trust};
 use crate::read_back::Reading;
 
@@ -98,6 +99,8 @@ struct ReceiptRequest {
     /// When the gathering began, and when the leases that it gives end. Both are by the ring's time.
     began: Time,
     leased_until: Time,
+    /// A guest's request may overtake the word that she has sent its root. It waits for that until then.
+    awaits_root_until: Option<Instant>,
 }
 
 impl ReceiptRequest {
@@ -149,6 +152,18 @@ impl Upload {
     fn chunk(&self, hash: Hash) -> ChunkId {
         ChunkId { project: self.project, hash }
     }
+
+    fn guest(&self, ctx: &Ctx) -> Option<PublicKey> {
+        ctx.seats.if_guest(self.user, self.ring, self.project)
+    }
+
+    /// Rule X15. Every member that knows says so, since the first may have told only some.
+    fn note_sent(&self, chunk: ChunkId, ctx: &mut Ctx, out: &mut Vec<Action>) {
+        ctx.sent.note(ctx.seats.me, self.user, chunk);
+        for (member, _) in ctx.seats.others(self.ring, None) {
+            out.push(transfer(member, self.ring, chunk, Transfer::SentBy(self.user)));
+        }
+    }
 }
 
 impl Intake {
@@ -174,7 +189,10 @@ impl Intake {
             };
             match step {
                 Step::Offer { hashes, source } => self.offer(now, upload, hashes, source, ctx, out),
-                Step::Put { bytes, relays } => put(now, &upload, bytes, &relays, ctx, out),
+                Step::Put { bytes, relays } => {
+                    self.can_advance |= upload.guest(ctx).is_some();
+                    put(now, &upload, bytes, &relays, ctx, out)
+                }
                 Step::RunErrand { errand, signature, relays } => {
                     if (errand.user, errand.ring) == (upload.user, upload.ring) {
                         self.errands.run((link, uploader.tag), *errand, signature, &relays, &ctx.seats, out);
@@ -212,6 +230,13 @@ impl Intake {
         }
     }
 
+    pub fn on_sent(&mut self, from: ServerId, ring: RingId, chunk: ChunkId, guest: PublicKey, ctx: &mut Ctx) {
+        if ctx.seats.shares(from, ring, chunk.project) {
+            ctx.sent.note(from, guest, chunk);
+            self.can_advance |= self.receipt_requests.values().any(|it| it.awaits_root_until.is_some());
+        }
+    }
+
     /// Answers an offer, once those of its chunks that the disk lists have been read back.
     fn offer(
         &mut self,
@@ -224,6 +249,18 @@ impl Intake {
     ) -> Result<(), Declined> {
         if hashes.len() > OFFER_HASHES {
             return Err(ctx.seats.invalid(upload.ring, &Invalid::Malformed("an offer is too long")));
+        }
+        if let Some(guest) = upload.guest(ctx) {
+            // ⚠ Neither the answer nor its time may show whether the project has a chunk that she has not sent.
+            if !hashes.iter().all(|hash| ctx.sent.has(&guest, upload.chunk(*hash))) {
+                if source.is_some() {
+                    return Err(Declined::NoContent);
+                }
+                require_room(now, &upload, ctx)?;
+                out.push(upload.client.reply(Reply::HeldChunks { held: Vec::new(), lacking: hashes }));
+                return Ok(());
+            }
+            hashes.iter().for_each(|hash| upload.note_sent(upload.chunk(*hash), ctx, out));
         }
         let read_back = |hash| (hash, ctx.local_chunks.read_back(Some(upload.user), upload.chunk(hash)));
         let offer = Offer { chunks: hashes.into_iter().map(read_back).collect(), upload, source };
@@ -335,6 +372,7 @@ impl Intake {
             trust,
             asker: Some(upload.user),
             owner: upload.owner(),
+            guest: upload.guest(ctx),
         };
         self.requests_begun += 1;
         let request = ReceiptRequest {
@@ -349,6 +387,7 @@ impl Intake {
             options,
             began: ctx.seats.time(ring).unwrap_or_default(),
             leased_until: expires,
+            awaits_root_until: options.guest.map(|_| now + PUSH_TIME),
         };
         self.receipt_requests.insert(upload.client, request);
         self.can_advance = true;
@@ -395,13 +434,17 @@ impl Intake {
             self.tell_watchers(chunk, ctx, out);
             self.can_advance = true;
         }
-        if std::mem::take(&mut self.can_advance) {
+        if self.deadline().is_some_and(|deadline| deadline <= now) {
+            self.can_advance = false;
             self.advance_receipt_requests(now, ctx, out);
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.can_advance.then(Instant::default)
+        if self.can_advance {
+            return Some(Instant::default());
+        }
+        self.receipt_requests.values().filter_map(|request| request.awaits_root_until).min()
     }
 
     fn tell_watchers(&mut self, chunk: ChunkId, ctx: &Ctx, out: &mut Vec<Action>) {
@@ -424,6 +467,11 @@ impl Intake {
         let (mut shares, mut complete) = (BTreeMap::new(), Vec::new());
         for (_, client) in order {
             let request = self.receipt_requests.get_mut(&client).expect("it was just listed");
+            let root = ChunkId { project: request.project, hash: request.content.root };
+            request.awaits_root_until.take_if(|until| *until <= now || ctx.sent.has(&request.user, root));
+            if request.awaits_root_until.is_some() {
+                continue;
+            }
             let share = shares.entry(request.user).or_insert_with(|| Budget::of(POLL_STEPS / users));
             let mut progress = request.gathering.advance(now, share, &mut request.visited, ctx, out);
             if progress == Ok(Progress::Complete) && request.stored(client, ctx).is_none() {
@@ -482,6 +530,9 @@ fn put(
     }
     require_room(now, upload, ctx)?;
     let chunk = upload.chunk(Hash::of_bytes(&bytes));
+    if upload.guest(ctx).is_some() {
+        upload.note_sent(chunk, ctx, out);
+    }
     ctx.push(ring, chunk, &bytes, relays, out);
     ctx.keep(now, ring, chunk, bytes, upload.owner(), out);
     out.push(upload.client.reply(Reply::HeldChunks { held: vec![chunk.hash], lacking: Vec::new() }));

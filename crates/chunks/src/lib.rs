@@ -44,6 +44,7 @@ mod reconcile;
 mod refill;
 mod scrub;
 mod seats;
+mod sent;
 mod shortfall;
 mod supply;
 mod unsaved;
@@ -199,6 +200,7 @@ impl Machine for ChunkServer {
                     self.purge.on_taken(from, ring, chunk);
                     self.newcomers.on_taken(from, ring, chunk);
                 }
+                Transfer::SentBy(guest) => self.intake.on_sent(from, ring, chunk, guest, &mut self.ctx),
                 message => self.ctx.on_transfer(now, from, ring, chunk, message, out),
             },
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Challenge(tag, asked))) => {

@@ -226,6 +226,12 @@ impl Seats {
                 .is_ok()
     }
 
+    /// The user, unless she may read the whole project.
+    pub fn if_guest(&self, user: PublicKey, ring: RingId, project: ProjectId) -> Option<PublicKey> {
+        let right = self.get(ring).map(|snapshot| snapshot.state.right(project, &user));
+        if matches!(right, Some(Ok(Some(_)))) { None } else { Some(user) }
+    }
+
     fn may_write(
         &self,
         user: PublicKey,

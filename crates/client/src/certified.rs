@@ -25,6 +25,11 @@ impl<T> Certified<T> {
         ((*self.certificate).clone(), self.proof.clone())
     }
 
+    /// Whether it is a guest's answer, which f+1 members have signed in place of a proof (rule Q12).
+    pub fn is_countersigned(&self) -> bool {
+        self.proof.0.is_empty()
+    }
+
     /// Separates the value from its provenance, so that [`Self::with`] can attach a converted value.
     pub(crate) fn split(self) -> (T, Certified<()>) {
         let Self { value, certificate, proof, age, server } = self;

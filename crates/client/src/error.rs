@@ -268,7 +268,11 @@ impl Error {
             Self::Denied
             | Self::ChangedHands { .. }
             | Self::Refused(
-                Refusal::Denied | Refusal::Unconfirmed | Refusal::Quota | Refusal::TooManyVersions,
+                Refusal::Denied
+                | Refusal::Unconfirmed
+                | Refusal::Quota
+                | Refusal::LinkFull
+                | Refusal::TooManyVersions,
             ) => Class::Denied,
             Self::Unverified(_) | Self::Rewound { .. } | Self::Miscited(_) | Self::BytesLost(_) => {
                 Class::Unverified

@@ -271,7 +271,11 @@ impl Execution {
             Op::Extending(_) | Op::After(_) | Op::Provided(_) => return Err(Refusal::Invalid.into()),
             Op::Save { condition, content, metadata } => {
                 self.authorize_write(request)?;
-                return self.write(id, request, Write::save(*condition, *content, metadata));
+                let outcome = self.write(id, request, Write::save(*condition, *content, metadata))?;
+                if outcome.is_applied() && self.follows(Ruleset::FOURTH) {
+                    self.charge_link(request)?;
+                }
+                return Ok(outcome);
             }
             Op::Delete { condition } => {
                 self.authorize_write(request)?;

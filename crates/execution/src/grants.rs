@@ -1,17 +1,15 @@
-//! Rule W28: rights that are limited to adding files, or in time.
+//! Rule W28: rights that are limited to a folder, to adding files, or in time.
 //!
 //! A grant shows in its holder's [`Right`] too, so whatever reads, lists or suspends rights needs to know nothing of it. The ring
 //! takes it away in the first block at or after its end, before any entry.
 
 use std::collections::BTreeMap;
 
-use keel_proof::call::Action;
-use keel_proof::grant::{Grant, GrantChange, MOST_GRANTS, OWN_FOR};
+use keel_proof::grant::{Grant, GrantChange, MOST_GRANTS};
 use keel_proof::map::MissingNode;
-use keel_proof::{Condition, Op, ProjectId, PublicKey, Refusal, Request, Right, Time};
+use keel_proof::{ProjectId, PublicKey, Refusal, Request, Right, Time};
 
 use crate::execution::{Execution, Step, Stop, require};
-use crate::files::{holds, is_live};
 
 /// The most members whose grants end in one block. Any more end in the next second.
 const ENDS_AT_ONCE: usize = 4096;
@@ -29,11 +27,11 @@ impl Holding {
     /// What is left once an owner has set her right in the whole project. With none, she keeps no folder either.
     pub fn with_right(mut self, right: Option<Right>) -> Self {
         self.grants.retain(|grant| right.is_some() && !grant.folder.is_empty());
-        Self { lasting: right.filter(|right| *right != Right::Add), ..self }
+        Self { lasting: right.filter(|right| !right.is_a_guests()), ..self }
     }
 
     pub fn right(&self) -> Option<Right> {
-        self.lasting.or(self.grants.iter().map(|grant| grant.right).max())
+        self.lasting.or(self.grants.iter().map(Grant::right_in_project).max())
     }
 }
 
@@ -41,7 +39,7 @@ impl Execution {
     pub(crate) fn holding(&self, project: ProjectId, who: &PublicKey) -> Result<Holding, MissingNode> {
         let grants = self.state.grants_of(project, who)?;
         let is_granted = grants.iter().any(|grant| grant.folder.is_empty());
-        let lasting = self.state.grant(project, who)?.filter(|right| *right != Right::Add && !is_granted);
+        let lasting = self.state.grant(project, who)?.filter(|right| !right.is_a_guests() && !is_granted);
         Ok(Holding { lasting, grants })
     }
 
@@ -55,7 +53,7 @@ impl Execution {
     /// What every ring of the project does. A later ring may come to it after its end.
     pub(crate) fn record_grant(&mut self, request: &Request, change: &GrantChange, at: Time) -> Step {
         let project = request.key.project;
-        let GrantChange { who, folder, right, until } = change.clone();
+        let GrantChange { who, folder, right, until, link } = change.clone();
         require(!project.is_private() && change.check().is_ok(), Refusal::Invalid)?;
         self.refuse_revoked(project, &[(who, right)])?;
         let mut holding = self.holding(project, &who)?;
@@ -64,7 +62,7 @@ impl Execution {
             holding.lasting = None;
         }
         if let Some(right) = right.filter(|_| until.is_none_or(|until| until > self.time)) {
-            holding.grants.push(Grant { folder, right, until, by: self.member_behind(request)?, at });
+            holding.grants.push(Grant { folder, right, until, by: self.member_behind(request)?, at, link });
         }
         require(holding.grants.len() <= MOST_GRANTS, Refusal::Quota)?;
         self.assign(project, BTreeMap::from([(who, holding)]))?;
@@ -111,50 +109,5 @@ impl Execution {
             // Only a project that has been erased has no owner, and it has no grants.
             Ok(()) | Err(Stop::Refused(_)) => Ok(()),
         }
-    }
-
-    /// Whether the request's author may make it by a grant to add. ⚠ An operation that is not listed needs the right to write.
-    pub(crate) fn is_an_addition(&self, request: &Request) -> Step<bool> {
-        let grants = self.state.grants_usable_by(request.key.project, &request.author)?;
-        let may_add = |path: &str| grants.iter().any(|grant| grant.lets_add(path));
-        if let Op::Provided(provided) = &request.op
-            && !provided.guards.iter().all(|guard| may_add(guard.path()))
-        {
-            return Ok(false);
-        }
-        let condition = match request.op.plain() {
-            Op::ClearName(path) => {
-                // Between rings, a save also clears the folders above her own.
-                let is_below = |grant: &Grant| grant.right == Right::Add && grant.folder.starts_with(path);
-                return Ok(may_add(path) || path.ends_with('/') && grants.iter().any(is_below));
-            }
-            Op::Save { condition, .. } => *condition,
-            Op::Call(call) => match &call.action {
-                Action::Save { condition, .. } | Action::CompleteFromPart { condition, .. } => *condition,
-                Action::BeginUpload { .. } | Action::SavePart { .. } | Action::AbortUpload(_) => {
-                    return Ok(may_add(&request.key.path));
-                }
-                Action::Recall | Action::Cancel => return Ok(may_add(&request.key.path)),
-                _ => return Ok(false),
-            },
-            _ => return Ok(false),
-        };
-        let is_allowed = may_add(&request.key.path) && self.replaces_only_her_own(request, condition)?;
-        if is_allowed {
-            // A file would hide another's folder of that name, and the reverse.
-            self.require_a_tree(request)?;
-        }
-        Ok(is_allowed)
-    }
-
-    fn replaces_only_her_own(&self, request: &Request, condition: Condition) -> Step<bool> {
-        let latest = self.state.latest(&request.key)?;
-        // Under a limit on their number, her versions would push out those of a deleted file.
-        let counts_versions = self.ledger(request.key.project)?.settings.keep_versions.is_some();
-        let would_replace =
-            (is_live(latest.as_ref()) || counts_versions) && holds(condition, latest.as_ref());
-        let Some(latest) = latest.filter(|_| would_replace) else { return Ok(true) };
-        let age = self.timeline.latest_since(latest.time, self.time).since(latest.time);
-        Ok(age < OWN_FOR && self.state.person_of(&latest.author)? == self.member_behind(request)?)
     }
 }

@@ -30,6 +30,7 @@ mod gaps;
 mod grants;
 mod groups;
 mod guard;
+mod guests;
 mod import;
 mod invitations;
 mod join;

@@ -25,7 +25,7 @@ impl Execution {
             let is_encrypted = project.is_private() && request.content().is_some();
             return if is_encrypted { self.require_confirmed(project) } else { Ok(()) };
         }
-        if needed == Right::Write && self.is_an_addition(request)? {
+        if self.is_granted(request, needed)? {
             return Ok(());
         }
         require(!self.state.is_suspended(project, &request.author)?, Refusal::Unconfirmed)?;

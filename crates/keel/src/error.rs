@@ -79,7 +79,7 @@ impl Error {
     pub fn kind(&self) -> ErrorKind {
         match (&self.0.cause, self.0.cause.class()) {
             (Cause::Unknown { .. }, _) => ErrorKind::OutcomeUnknown,
-            (Cause::Refused(Refusal::Quota), _) => ErrorKind::Quota,
+            (Cause::Refused(Refusal::Quota | Refusal::LinkFull), _) => ErrorKind::Quota,
             (Cause::Refused(Refusal::SpansRings), _) => ErrorKind::CrossesRings,
             // ⚠ Readers such as zarr take `NotFound` for a file that was never written, and fill in zeros.
             (

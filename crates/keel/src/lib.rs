@@ -51,6 +51,7 @@ mod read_ahead;
 mod reader;
 mod retention;
 mod saving;
+mod share_links;
 mod shown;
 mod writer;
 
@@ -77,5 +78,6 @@ pub use project::{Project, exact};
 pub use reader::Reader;
 pub use retention::Retention;
 pub use saving::Saved;
+pub use share_links::{LinkRight, ListedLink, ShareLink, Visit};
 pub use shown::Shown;
 pub use writer::Writer;

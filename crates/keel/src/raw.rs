@@ -19,7 +19,7 @@ use futures_util::Stream;
 pub use keel_client::Profile;
 use keel_client::{Attributes, Error, FloorStore, Kind, Md5, Pick, Recency, Staged, User};
 use keel_proof::content::{CHUNK_BYTES, Content};
-use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, Version};
+use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, SecretKey, Version};
 use tokio::io::AsyncRead;
 
 use crate::cache::Cache;
@@ -51,7 +51,8 @@ pub struct Handle {
     /// Whether the reader has made its start.
     is_fresh_once: bool,
     shared: Arc<Shared>,
-    floors: Arc<FloorStore>,
+    /// A link's holder has no profile.
+    floors: Option<Arc<FloorStore>>,
     next_files: Arc<NextFiles>,
     just_listed: Arc<JustListed>,
 }
@@ -99,7 +100,7 @@ impl Handle {
         let Settings { recency, is_fresh_once, patience, .. } = shared.settings;
         let user = patience.map_or(user.clone(), |patience| user.with_patience(patience)).keeping_a_tree();
         let reader = if is_fresh_once { user.since_now() } else { user.clone() };
-        let floors = FloorStore::new(profile.clone(), user.clone());
+        let floors = Some(FloorStore::new(profile.clone(), user.clone()));
         let (next_files, just_listed) = Default::default();
         Self {
             profile: Arc::new(profile),
@@ -111,6 +112,23 @@ impl Handle {
             floors,
             next_files,
             just_listed,
+        }
+    }
+
+    /// Another key on the same connections, for one visit. Its floors are only in memory.
+    pub(crate) fn as_visitor(&self, key: SecretKey) -> Self {
+        let user = self.user.client().user(key).keeping_a_tree();
+        let user = self.shared.settings.patience.map_or(user.clone(), |it| user.with_patience(it));
+        Self {
+            profile: Arc::clone(&self.profile),
+            reader: user.since_now(),
+            user,
+            recency: Recency::Fresh,
+            is_fresh_once: true,
+            shared: Arc::clone(&self.shared),
+            floors: None,
+            next_files: Arc::default(),
+            just_listed: Arc::default(),
         }
     }
 
@@ -135,20 +153,23 @@ impl Handle {
         &self,
         call: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        self.floors.recall()?;
+        self.recall()?;
         let answer = call.await;
-        self.floors.remember().await?;
+        self.remember().await?;
         answer
     }
 
     /// Raises the user's floors to the profile's.
     pub(crate) fn recall(&self) -> Result<(), Error> {
-        self.floors.recall()
+        self.floors.as_ref().map_or(Ok(()), |floors| floors.recall())
     }
 
     /// Returns once all that the user has seen is in the profile.
     pub(crate) async fn remember(&self) -> Result<(), Error> {
-        self.floors.remember().await
+        match &self.floors {
+            Some(floors) => floors.remember().await,
+            None => Ok(()),
+        }
     }
 
     /// This handle, for a call that makes many reads. Only the first of them in each ring takes a round trip between sites.
@@ -168,13 +189,13 @@ impl Handle {
 
     /// A number that rises whenever any program of this profile has seen a newer state.
     pub(crate) fn seen(&self) -> Result<u64, Error> {
-        self.floors.recall().map(|()| self.user.session().floors_revision())
+        self.recall().map(|()| self.user.session().floors_revision())
     }
 
     /// As [`Self::remembering`], for an update. An unknown outcome is no answer, so the profile's failure does not hide it.
     pub(crate) async fn updating<T>(&self, call: impl Future<Output = crate::Result<T>>) -> crate::Result<T> {
-        self.floors.recall()?;
-        match (call.await, self.floors.remember().await) {
+        self.recall()?;
+        match (call.await, self.remember().await) {
             (Err(unknown), _) if unknown.ticket().is_some() => Err(unknown),
             (answer, remembered) => remembered.map_err(Into::into).and(answer),
         }

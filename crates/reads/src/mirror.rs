@@ -328,6 +328,16 @@ impl Mirror {
         self.current || self.is_stranded && !self.damaged
     }
 
+    pub fn on_countersigned(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        digest: Hash,
+        signature: keel_proof::Signature,
+    ) {
+        self.reads.on_countersigned(ctx, from, digest, signature);
+    }
+
     pub fn on_attested(&mut self, from: ServerId, epoch: Epoch, nonce: Hash, attestation: Attestation) {
         if attestation.server == from && self.epoch_chain.committee().member(from).is_ok() {
             self.reads.rounds.on_attested(epoch, nonce, attestation);

@@ -25,6 +25,7 @@ use crate::mirrors::Mirrors;
 use crate::prefetch::Waiting;
 use crate::prefetch_plan::lookups_for;
 use crate::reservations::Reservations;
+use crate::serve::countersigning::countersign;
 use crate::serve::{ChunkRead, is_enrolled};
 use crate::topology::Topology;
 
@@ -162,6 +163,8 @@ impl ReadServer {
             | ToReads::GetKept(..)
             | ToReads::Carry { .. }
             | ToReads::Carried(..)
+            | ToReads::Countersign { .. }
+            | ToReads::Countersigned { .. }
             | ToReads::ShowLayout(_) => None,
         };
         let ready = match ring.and_then(|ring| self.mirrors.get(ring)) {
@@ -244,7 +247,17 @@ impl ReadServer {
             } if self.mirrors.get(ring).is_none() => {
                 return;
             }
-            ToReads::Attested { ring, .. } | ToReads::Mirror { ring, .. } => (*ring, None),
+            ToReads::Attested { ring, .. }
+            | ToReads::Countersigned { ring, .. }
+            | ToReads::Mirror { ring, .. } => (*ring, None),
+            ToReads::Countersign { ring, lookup } => {
+                if let (Peer::Server(from), Role::Primary) = (from, self.topology.role) {
+                    let mut ctx =
+                        Ctx { now, ring: *ring, topology: &self.topology, shared: &mut self.shared, out };
+                    countersign(&mut ctx, from, lookup);
+                }
+                return;
+            }
             ToReads::GetSyncInfo { ring, epoch, nonce } => {
                 let tip = self.mirrors.get(ring).and_then(|mirror| mirror.tip(*epoch));
                 let reservation = self.reservations.of(*ring);
@@ -290,8 +303,11 @@ impl ReadServer {
         };
         match (from, message) {
             (Peer::Client(link), ToReads::Read(read)) => mirror.on_read(&mut ctx, link, read),
-            (Peer::Client(link), ToReads::ReadChunk { tag, delegation, chunk, span, .. }) => {
-                mirror.on_chunk_read(&mut ctx, link, ChunkRead { tag, delegation, chunk, span });
+            (Peer::Client(link), ToReads::ReadChunk { tag, delegation, chunk, span, place, .. }) => {
+                mirror.on_chunk_read(&mut ctx, link, ChunkRead { tag, delegation, chunk, span, place });
+            }
+            (Peer::Server(from), ToReads::Countersigned { digest, signature, .. }) => {
+                mirror.on_countersigned(&mut ctx, from, digest, signature);
             }
             (Peer::Server(from), ToReads::Attested { epoch, nonce, attestation, .. }) => {
                 mirror.on_attested(from, epoch, nonce, attestation);

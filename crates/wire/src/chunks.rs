@@ -123,6 +123,8 @@ pub enum Transfer {
     Refill,
     /// Like `Want` with `wait`, for a chunk that the receiver may have pushed already. That push is then the answer.
     Expect,
+    /// This guest has sent the chunk to a member (rule X15).
+    SentBy(PublicKey),
 }
 
 /// Names one byte of a chunk of a kept version, which the challenged member must prove that it has.

@@ -75,6 +75,7 @@ impl Message {
             Self::Reply(_, Reply::Slice(Slice(bytes)))
             | Self::Reply(_, Reply::Answer { slice: Some(Slice(bytes)), .. })
             | Self::Reply(_, Reply::Abridged { slice: Some(Slice(bytes)), .. })
+            | Self::Reply(_, Reply::Countersigned { slice: Some(Slice(bytes)), .. })
             | Self::Chunks(ToChunks::Upload(_, Step::Put { bytes, .. }))
             | Self::Chunks(ToChunks::Member {
                 message: Transfer::Push { bytes, .. } | Transfer::Here(bytes),

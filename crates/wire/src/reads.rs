@@ -9,7 +9,7 @@ use keel_proof::limits::INLINE_BYTES;
 use keel_proof::map::{Address, NodeId};
 use keel_proof::state::Mark;
 use keel_proof::{Attestation, Blob, Block, Certificate, Delegation, Epoch, Hash, Height, Query, RingId};
-use keel_proof::{EpochChange, Era, Header, ProjectId, ProvenOrder, PublicKey, Time};
+use keel_proof::{EpochChange, Era, Header, ProvenOrder, PublicKey, Time};
 
 use crate::consensus::{ReplyTo, Update};
 use crate::reply::CarriedVote;
@@ -36,6 +36,8 @@ pub enum ToReads {
         ring: RingId,
         chunk: ChunkId,
         span: Span,
+        /// Only a guest needs it.
+        place: Option<Box<Place>>,
     },
     /// A member's answer to `Attest`.
     Attested {
@@ -74,6 +76,24 @@ pub enum ToReads {
     },
     /// From a member to a courier.
     Carried(Tag, CarriedVote),
+    /// From a server that answers a guest, to a member: check this lookup, and sign its result (rule Q12).
+    Countersign {
+        ring: RingId,
+        lookup: Box<keel_proof::countersigned::ProvenLookup>,
+    },
+    Countersigned {
+        ring: RingId,
+        digest: Hash,
+        signature: keel_proof::Signature,
+    },
+}
+
+/// Where a chunk is: at this offset of the content with this root, which is a version of this file.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Place {
+    pub path: String,
+    pub root: Hash,
+    pub offset: u64,
 }
 
 /// A client's query, with the conditions that the answer must meet.
@@ -218,7 +238,7 @@ pub struct Fetch {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Wanted {
     ForRead(Box<Read>),
-    ForRight(ProjectId, PublicKey),
+    ForChunk(ChunkId, PublicKey, Option<Box<Place>>),
     Nodes(Vec<Address>),
 }
 
@@ -261,7 +281,7 @@ impl ToReads {
             | Self::GetKept(..)
             | Self::ShowLayout(_) => Lane::Batches,
             Self::ReadChunk { .. } => Lane::Bulk,
-            Self::Carry { .. } => Lane::Batches,
+            Self::Carry { .. } | Self::Countersign { .. } | Self::Countersigned { .. } => Lane::Batches,
             Self::Attested { .. } | Self::Carried(..) => Lane::Votes,
             // A reader waits for these, and the bulk lane is tuned for throughput: it may pause, or be full of a copy.
             Self::Mirror { message: ToMirror::Chunks(Purpose::Read, chunks), .. }

@@ -84,6 +84,13 @@ pub enum Reply {
         freshness: Option<Freshness>,
         own: keel_proof::state::OwnProjects,
     },
+    /// The answer to a guest's read (rule Q12). The proof shows only the header's past.
+    Countersigned {
+        answer: Answer,
+        freshness: Option<Freshness>,
+        countersigned: keel_proof::countersigned::Countersigned,
+        slice: Option<Slice>,
+    },
 }
 
 /// A member's [`Reply::Vote`], on its way through a courier.

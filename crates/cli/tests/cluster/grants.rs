@@ -1,4 +1,10 @@
-//! Rule W28, through the commands.
+//! Rules W28 and W29, through the commands.
+
+use std::time::Duration;
+
+use keel_client::{Pick, Recency};
+use keel_proof::Key;
+use serde_json::Value;
 
 use crate::harness::{Cluster, eventually};
 use crate::projects::Shell;
@@ -11,7 +17,7 @@ fn w28_an_instrument_adds_to_one_folder_and_a_visitor_reads_until_her_time_is_up
     let [adder, reader] = [&instrument, &visitor].map(|shell| shell.profile.key().public());
     owner.run("cp keel://demo/hello.txt keel://demo/raw/theirs");
     owner.run("admin split --at demo/m --yes");
-    owner.fails(&format!("share keel://demo/raw {adder}"), 2, "only the right to add");
+    owner.fails(&format!("share keel://demo/raw {adder} --right owner"), 2, "for the whole project");
     owner.fails(&format!("share demo {reader} --until 2020-01-01T00:00:00Z"), 2, "has passed");
     owner.run(&format!("share keel://demo/raw {adder} --right add"));
     assert!(owner.run("project members demo").contains("(add in raw/)"));
@@ -46,4 +52,86 @@ fn w28_an_instrument_adds_to_one_folder_and_a_visitor_reads_until_her_time_is_up
         let read = || visitor.command(&format!("cat keel://demo/{path}")).output().unwrap().status.code();
         eventually("her right ends", || read() == Some(6));
     }
+}
+
+/// Reads with the client itself, and asks for what no command would.
+fn tries_by_hash(owner: &Shell, guest: &Shell) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let owner = owner.profile.connect().unwrap();
+        let guest = guest.profile.connect().unwrap().with_patience(Duration::from_secs(4));
+        let project = owner.open_project("demo", Recency::Fresh).await.unwrap().1.id;
+        let [secret, hers] = ["secret/large", "m/large"].map(|path| Key::new(project, path));
+        let content =
+            owner.stat(&secret, Pick::Latest, Recency::Fresh).await.unwrap().value.unwrap().content.unwrap();
+        let found = guest.stat(&hers, Pick::Latest, Recency::Fresh).await.unwrap();
+        assert!(found.is_some() && found.proof.0.is_empty());
+        let (by_name, by_hash, by_copy) = tokio::join!(
+            guest.fetch(&secret, content, 0..10),
+            guest.fetch(&hers, content, 0..10),
+            guest.stage_copy(&hers, content, &hers),
+        );
+        assert!(by_name.is_err() && by_hash.is_err() && by_copy.is_err());
+    });
+}
+
+#[test]
+fn w28_w29_a_guest_and_a_link_reach_one_folder_and_nothing_else() {
+    let cluster = Cluster::start();
+    let owner = Shell::new(&cluster);
+    let guest = Shell::stranger(&cluster);
+    let key = guest.profile.key().public();
+    owner.script(
+        "mkdir -p t/m/sub t/secret; for f in m/large secret/large; do head -c 3000000 /dev/urandom > t/$f; done
+         echo a > t/m/a; echo z > t/m/sub/z; echo s > t/secret/s; ln -s ../secret/s t/m/out
+         keel cp -r t/ keel://demo/",
+    );
+    owner.run(&format!("share keel://demo/m {key} --right write"));
+    tries_by_hash(&owner, &guest);
+    owner.run("admin split --at demo/m/s --yes");
+
+    assert_eq!(guest.run("ls -r keel://demo/m/"), owner.run("ls -r keel://demo/m/"));
+    for line in
+        ["ls keel://demo/", "cat keel://demo/secret/s", "cat keel://demo/m/out", "project members demo"]
+    {
+        guest.fails(line, 6, "may not read");
+    }
+    guest.script(
+        "keel cp keel://demo/m/large large; head -c 200000 /dev/urandom > mid; cat large mid > longer
+         keel cp mid longer keel://demo/m/; keel cp keel://demo/m/large keel://demo/m/copy
+         keel mv keel://demo/m/a keel://demo/m/b; keel rm keel://demo/m/out; keel log keel://demo/m/a
+         keel sync keel://demo/m/ mine; echo new > mine/sub/new; keel sync mine keel://demo/m/
+         keel verify keel://demo/m/; keel du keel://demo/m/; keel stat keel://demo/m/sub
+         keel certificate export keel://demo/m/b --out b.keel; keel certificate check b.keel",
+    );
+    assert!(
+        guest.read("mine/copy") == owner.read("t/m/large")
+            && guest.read("mine/longer") == guest.read("longer")
+    );
+    for line in ["cp mid keel://demo/secret/", "mv keel://demo/m/b keel://demo/b", "rm keel://demo/secret/s"]
+    {
+        assert_eq!(guest.command(line).output().unwrap().status.code(), Some(6), "{line}");
+    }
+
+    let to_read = owner.run("link create keel://demo/m/sub --web https://example.org");
+    let to_add = owner.run("link create keel://demo/inbox --right add --limit 300kB");
+    guest.run(&format!("link open {} reader", to_read.trim()));
+    guest.run(&format!("link open {} adder", to_add.trim()));
+    let status =
+        |line: &str| guest.script(&format!("KEEL_HOME={line} > /dev/null 2>&1 && echo 0 || echo $?"));
+    for (line, code) in [
+        ("reader keel cp -r keel://demo/m/sub got", 0),
+        ("reader keel cat keel://demo/m/b", 6),
+        ("reader keel cp mid keel://demo/m/sub/", 6),
+        ("adder keel cp mid keel://demo/inbox/", 0),
+        ("adder keel cp got/z keel://demo/inbox/mid", 6),
+        ("adder keel cp mid keel://demo/inbox/more", 6),
+        ("adder keel cat keel://demo/inbox/mid", 6),
+    ] {
+        assert_eq!(status(line), format!("{code}\n"), "{line}");
+    }
+    assert_eq!(owner.json("link ls demo", "bytes_left"), [Value::Null, 100_000.into()]);
+    owner.run(&format!("link rm demo {}", to_read.trim()));
+    assert_eq!(status("reader keel cat keel://demo/m/sub/z"), "6\n");
+    guest.fails(&format!("link open {} again", to_read.trim()), 3, "was withdrawn");
+    assert!(!guest.path("again").exists());
 }

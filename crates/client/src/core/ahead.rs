@@ -31,7 +31,9 @@ impl CheckAhead {
     pub(super) fn slice_of(reply: &Reply) -> Option<Slice> {
         let slice = match reply {
             Reply::Slice(slice) => Some(slice),
-            Reply::Answer { slice, .. } | Reply::Abridged { slice, .. } => slice.as_ref(),
+            Reply::Answer { slice, .. }
+            | Reply::Countersigned { slice, .. }
+            | Reply::Abridged { slice, .. } => slice.as_ref(),
             _ => None,
         };
         slice.filter(|slice| slice.0.len() >= LEAST_BYTES).cloned()

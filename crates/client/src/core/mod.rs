@@ -161,7 +161,9 @@ impl Core {
             Operation::GetReceipts { key, content, began, chunk } => {
                 Box::new(GetReceipts::new(ctx, session, &key, content, began, chunk)?)
             }
-            Operation::Fetch { key, need } => Box::new(Fetch::hedged_request(ctx, session, &key, need)?),
+            Operation::Fetch { key, need, within } => {
+                Box::new(Fetch::hedged_request(ctx, session, &key, need, within)?)
+            }
             Operation::Read { query, span, recency: Recency::Newest } => {
                 Box::new(read::newest::Newest::new(ctx, session, reroute::key_of(&query)?, query, span)?)
             }

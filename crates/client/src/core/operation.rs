@@ -44,6 +44,8 @@ pub enum Operation {
     Fetch {
         key: Key,
         need: Need,
+        /// The root of the version's content, and the chunk's offset in it. A guest is served only if she names them.
+        within: Option<(keel_proof::Hash, u64)>,
     },
 }
 

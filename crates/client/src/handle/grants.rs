@@ -1,4 +1,4 @@
-//! Rights that are limited to adding files, or in time (rule W28).
+//! Rights that are limited to a folder, to adding files, or in time (rule W28).
 
 use keel_proof::grant::{Grant, GrantChange};
 use keel_proof::{Found, Invalid, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right};
@@ -38,6 +38,29 @@ impl User {
         Ok(all)
     }
 
+    /// Each ring's grants in turn, read fresh.
+    pub async fn grants_in_all_rings(&self, project: ProjectId) -> Result<Vec<(PublicKey, Grant)>, Error> {
+        let mut all = Vec::new();
+        let mut next = Some(Key::new(project, ""));
+        while let Some(key) = next {
+            all.extend(self.grants_at(&key, Recency::Fresh).await?);
+            next = self.members_at(&key, Recency::Fresh).await?.next_part(project);
+        }
+        Ok(all)
+    }
+
+    /// The grants that this user may use in the ring that holds this key.
+    pub async fn own_grants(&self, key: &Key, recency: Recency) -> Result<Vec<Grant>, Error> {
+        let (reading, _) = self.ask(key, Query::GrantsOf(key.clone(), self.key()), None, recency).await?;
+        let Found::Grants { grants, .. } = reading.found else { unreachable!("grants were looked up") };
+        Ok(grants.into_iter().map(|(_, grant)| grant).collect())
+    }
+
+    pub(super) async fn is_guest_at(&self, key: &Key) -> bool {
+        let right = Box::pin(self.right_at(key, Recency::NEVER_BACKWARD)).await;
+        right.is_ok_and(|right| right.is_some_and(Right::is_a_guests))
+    }
+
     /// The highest right that any of the project's rings gives this member of her own, apart from grants.
     pub async fn lasting_right_of(&self, project: ProjectId, who: PublicKey) -> Result<Option<Right>, Error> {
         let mut highest = None;
@@ -47,7 +70,7 @@ impl User {
             let grants = self.grants_at(&key, Recency::Fresh).await?;
             let members = self.members_at(&key, Recency::Fresh).await?;
             if !grants.iter().any(|(holder, grant)| *holder == who && grant.folder.is_empty()) {
-                highest = highest.max(members.rights.get(&who).copied().filter(|right| *right != Right::Add));
+                highest = highest.max(members.rights.get(&who).copied().filter(|right| !right.is_a_guests()));
             }
             next = members.next_part(project);
         }
@@ -62,10 +85,12 @@ impl User {
             return Ok(Some(Refusal::Unconfirmed));
         }
         let may_be_allowed = match right {
-            Some(Right::Read) => {
-                self.grants_at(key, Recency::Fresh).await?.iter().any(|(_, grant)| grant.lets_add(&key.path))
+            None => false,
+            Some(Right::Write | Right::Own) => true,
+            Some(_) => {
+                let grants = self.own_grants(key, Recency::Fresh).await?;
+                grants.iter().any(|grant| grant.lets_save() && grant.covers(&key.path))
             }
-            right => right.is_some(),
         };
         Ok(if may_be_allowed { None } else { Some(Refusal::Denied) })
     }

@@ -62,7 +62,7 @@ impl User {
             let why = "a group may read or write, but only a person may be an owner";
             return Err(Error::Invalid(Invalid::Malformed(why)));
         }
-        if grants.iter().any(|(_, right)| *right == Some(Right::Add)) {
+        if grants.iter().any(|(_, right)| right.is_some_and(Right::is_a_guests)) {
             return Err(Error::Invalid(Invalid::Malformed("the right to add is given by a grant")));
         }
         if project.is_private() {

@@ -97,6 +97,7 @@ fn a_chunk_of_a_large_file_is_not_sent_again_while_it_is_on_its_way() {
 fn a_chunk_is_not_asked_for_again_while_it_is_on_its_way() {
     let piece = Piece { hash: Hash::of_bytes(&bytes()), size: SIZE as u64, offset: 0, range: 0..SIZE as u64 };
     moves_each_chunk_once(|ring, _, _| Operation::Fetch {
+        within: None,
         key: ring.key("a"),
         need: Need::Data(piece.clone()),
     });
@@ -143,7 +144,7 @@ fn a_download_leaves_a_server_that_is_always_just_in_time() {
     let piece = Piece { hash: Hash::of_bytes(&bytes()), size: SIZE as u64, offset: 0, range: 0..SIZE as u64 };
     let (began, mut slow) = (stage.now.instant, None);
     for _ in 0..CHUNKS {
-        stage.start(Operation::Fetch { key: ring.key("a"), need: Need::Data(piece.clone()) });
+        stage.start(Operation::Fetch { key: ring.key("a"), need: Need::Data(piece.clone()), within: None });
         let mut answers = BTreeMap::new();
         let result = loop {
             for (to, _) in stage.sent() {

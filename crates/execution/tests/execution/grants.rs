@@ -13,7 +13,7 @@ const OTHER: u32 = 32;
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn change(who: u32, folder: &str, right: Option<Right>, until: Option<Time>) -> Op {
-    Op::Grant(Box::new(GrantChange { who: public(who), folder: folder.into(), right, until }))
+    Op::Grant(Box::new(GrantChange { who: public(who), folder: folder.into(), right, until, link: None }))
 }
 
 fn share(who: u32, right: Option<Right>) -> Op {
@@ -190,4 +190,138 @@ fn w28_a_recovery_that_may_have_lost_a_withdrawal_voids_every_grant_in_every_rin
         let found = ring.tip.state.prove(&ring.tip.header.range, &query).unwrap().0;
         assert_eq!(found, Found::Grants { grants: Vec::new(), next: None });
     }
+}
+
+impl Ring {
+    fn link(&mut self, who: u32, folder: &str, right: Right, bytes_left: u64) {
+        let until = Some(Time((self.time + 10 * MINUTE).0 / 1_000_000 * 1_000_000));
+        let link = Some(grant::Link { bytes_left });
+        let change = GrantChange { who: public(who), folder: folder.into(), right: Some(right), until, link };
+        assert_eq!(self.run(OWNER, file(""), Op::Grant(Box::new(change))), DONE);
+    }
+
+    fn tells(&self, who: u32, query: Query) -> bool {
+        let state = &self.tip.state;
+        assert_eq!(state.right(project().id, &public(who)), Ok(None));
+        let (found, _) = state.prove(&self.tip.header.range, &query).unwrap();
+        let guest = state.guest(project().id, public(who)).unwrap();
+        guest.is_some_and(|guest| guest.may_learn(state, &query, &found).unwrap())
+    }
+
+    /// Whether she is served these bytes as a version of that file.
+    fn serves(&self, who: u32, path: &str, bytes: &[u8]) -> bool {
+        let guest = self.tip.state.guest(project().id, public(who)).unwrap().unwrap();
+        guest.content(&self.tip.state, &file(path), Hash::of_bytes(bytes)).unwrap().is_some()
+    }
+}
+
+fn listing(prefix: &str, deleted: bool) -> Query {
+    Query::List { prefix: file(prefix), from: String::new(), delimiter: None, deleted, limit: 100 }
+}
+
+fn history(path: &str) -> Query {
+    Query::History { key: file(path), before: None, limit: 100 }
+}
+
+#[test]
+fn w28_a_folders_writer_changes_nothing_outside_it() {
+    let mut ring = Ring::with_project();
+    assert_eq!(["paper/a", "paper/b", "secret"].map(|path| ring.deposit(OWNER, path)), [saved(1); 3]);
+    ring.give(GUEST, "paper/", Right::Write, None);
+    ring.give(GUEST, "data/", Right::Read, None);
+    assert_eq!(ring.shown(GUEST), Some(Right::Guest));
+    assert_eq!(["paper", "papers/a", "data/a", "secret"].map(|path| ring.deposit(GUEST, path)), [DENIED; 4]);
+
+    let moving = |from: &str, to: &str| {
+        let content = content::Content::of_chunk(from.as_bytes());
+        let (version, replaces) = (VersionNumber(1), VersionNumber(0));
+        Move { from: from.into(), version, content, to: to.into(), replaces, path_tag: None }
+    };
+    let deletion = |path: &str| Deletion { path: path.into(), version: VersionNumber(1) };
+    for op in [
+        Op::Move(vec![moving("secret", "paper/b2")]),
+        Op::Move(vec![moving("paper/b", "paper/b2"), moving("paper/a", "out")]),
+        save(Condition::Always, b"").provided(vec![Guard::NothingBelow("secret/".into())]),
+        Op::Erase(VersionNumber(1)),
+        change(OTHER, "paper/", Some(Right::Read), None),
+    ] {
+        assert_eq!(ring.run(GUEST, file("paper/b2"), op.clone()), DENIED, "{op:?}");
+    }
+    let both = Op::DeleteFiles(vec![deletion("paper/a"), deletion("secret")]);
+    assert_eq!(ring.run(GUEST, file("paper/a"), both), DENIED);
+    assert_eq!(ring.run(GUEST, file("paper"), Op::BeginPublication), DENIED);
+
+    assert_eq!(ring.run(GUEST, file("paper/b2"), Op::Move(vec![moving("paper/b", "paper/b2")])), saved(1));
+    assert_eq!(ring.run(GUEST, file("paper/a"), Op::DeleteFiles(vec![deletion("paper/a")])), saved(2));
+    assert_eq!(ring.run(GUEST, file("paper/"), Op::BeginPublication), DONE);
+}
+
+#[test]
+fn w28_a_folders_reader_learns_nothing_outside_it() {
+    let mut ring = Ring::with_project();
+    assert_eq!(["a/in/f", "a/index", "a/", "b"].map(|path| ring.deposit(OWNER, path)), [saved(1); 4]);
+    assert_eq!(ring.run(OWNER, file("a/in/f"), save(Condition::Always, b"new")), saved(2));
+    ring.give(GUEST, "a/in/", Right::Read, None);
+    let latest = |path| Query::Latest(file(path));
+    for query in
+        [latest("a/in/f"), latest("a/in/none"), latest("a"), history("a/in/f"), listing("a/in/", true)]
+    {
+        assert!(ring.tells(GUEST, query.clone()), "{query:?}");
+        assert!(!ring.tells(OTHER, query));
+    }
+    for query in [
+        latest("a/index"),
+        latest("a/none"),
+        latest("a/"),
+        history("b"),
+        Query::Version(file("b"), VersionNumber(1)),
+        listing("a/in", false),
+        listing("", false),
+        Query::Members { key: file("a/in/"), from: PublicKey([0; 32]) },
+        Query::Grants { key: file("a/in/"), from: PublicKey([0; 32]) },
+        Query::GrantsOf(file("a/in/"), public(OWNER)),
+        Query::Snapshots { key: file("a/in/"), from: String::new(), limit: 1 },
+    ] {
+        assert!(!ring.tells(GUEST, query.clone()), "{query:?}");
+    }
+    assert!(ring.serves(GUEST, "a/in/f", b"new") && ring.serves(GUEST, "a/in/f", b"a/in/f"));
+    assert!(!ring.serves(GUEST, "a/in/f", b"b") && !ring.serves(GUEST, "b", b"b"));
+}
+
+#[test]
+fn w29_a_link_shows_nothing_that_was_gone_before_it() {
+    let mut ring = Ring::with_project();
+    assert_eq!(["out/f", "out/g"].map(|path| ring.deposit(OWNER, path)), [saved(1); 2]);
+    assert_eq!(ring.run(OWNER, file("out/f"), save(Condition::Always, b"fit to show")), saved(2));
+    assert_eq!(ring.run(OWNER, file("out/g"), Op::Delete { condition: Condition::Always }), saved(2));
+    let before = state::Moment { time: ring.tip.header.time, height: Height(0), serial: 0 };
+    ring.pass(MINUTE);
+    ring.link(GUEST, "", Right::Read, 0);
+    ring.link(OTHER, "out/f", Right::Read, 0);
+    let numbered = |path, number| Query::Version(file(path), VersionNumber(number));
+    let (prefix, from) = (file("out/"), String::new());
+    let earlier = Query::ListAt { prefix, from, delimiter: None, deleted: false, limit: 9, moment: before };
+    for query in [numbered("out/f", 1), numbered("out/g", 1), history("out/f"), listing("", true), earlier] {
+        assert!(!ring.tells(GUEST, query.clone()), "{query:?}");
+    }
+    assert!(ring.tells(GUEST, listing("", false)) && ring.tells(OTHER, numbered("out/f", 2)));
+    assert!(!ring.tells(OTHER, listing("out/f", false)) && !ring.tells(OTHER, Query::Latest(file("out/f2"))));
+    assert!(!ring.serves(GUEST, "out/f", b"out/f") && !ring.serves(GUEST, "out/g", b"out/g"));
+    // A download that has begun can end.
+    assert_eq!(ring.deposit(OWNER, "out/f"), saved(3));
+    assert!(ring.serves(OTHER, "out/f", b"fit to show"));
+}
+
+#[test]
+fn w29_a_drop_box_replaces_nothing_and_fills_up() {
+    let mut ring = Ring::with_project();
+    ring.link(GUEST, "in/", Right::Add, 2 * grant::LEAST_DROPPED_BYTES + 1);
+    let full = Outcome::Refused(Refusal::LinkFull);
+    let outcomes = ["in/a", "in/a", "out", "in/b", "in/c"].map(|path| ring.deposit(GUEST, path));
+    assert_eq!(outcomes, [saved(1), DENIED, DENIED, saved(1), full]);
+    let (content, metadata) = (content::Content::of_chunk(b""), Metadata::new());
+    let action = Action::Save { condition: Condition::Always, content, metadata, completes: None };
+    let uncounted = Op::Call(Box::new(Call { token: None, alias: None, action }));
+    assert_eq!(ring.run(GUEST, file("in/c"), uncounted), DENIED);
+    assert!(!ring.tells(GUEST, Query::Latest(file("in/a"))));
 }

@@ -133,7 +133,7 @@ impl Project {
 }
 
 impl Grant {
-    /// The same change for one folder alone. The only right that a folder can have is [`Right::Add`].
+    /// The same change for one folder alone, which has no owners of its own.
     pub fn in_folder(self, folder: &str) -> Self {
         let name = folder.trim_end_matches('/');
         Self { folder: if name.is_empty() { String::new() } else { format!("{name}/") }, ..self }
@@ -182,7 +182,7 @@ impl Grant {
 
     fn as_change(&self) -> GrantChange {
         let until = self.until.map(|until| Time(until.0 - until.0 % 1_000_000));
-        GrantChange { who: self.key, folder: self.folder.clone(), right: self.right, until }
+        GrantChange { who: self.key, folder: self.folder.clone(), right: self.right, until, link: None }
     }
 
     /// An owner who takes a folder away must not be left to think that it is closed to someone with a wider right.

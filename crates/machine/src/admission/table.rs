@@ -75,6 +75,7 @@ pub(super) enum Topic {
     Carried,
     Chunks,
     Comparison,
+    Countersignature,
     Feed,
     KeptChunk,
     Nodes,
@@ -189,6 +190,8 @@ fn to_reads(message: &ToReads) -> Row {
         ToReads::Keep(..) | ToReads::GetKept(..) => from(Client, SMALL).causes(AN_OPERATION),
         ToReads::Carry { .. } => from(Client, SMALL).causes(A_SAVE),
         ToReads::Carried(..) => from(Primary, SMALL).answers(Carried),
+        ToReads::Countersign { .. } => from(Server, LARGE).asks(Countersignature).causes(A_BATCH_SIGNATURE),
+        ToReads::Countersigned { .. } => from(Primary, SMALL).answers(Countersignature),
         ToReads::ShowLayout(_) => from(Client, LARGE),
         // A primary follows no ring but the catalog.
         ToReads::Mirror { ring: RingId::CATALOG, message } => to_mirror(Server, message),
@@ -210,7 +213,7 @@ fn to_mirror(follower: Sender, message: &ToMirror) -> Row {
         ToMirror::Nodes { .. } => from(Server, LARGE).answers(Nodes),
         ToMirror::Fetch(fetch) => from(Secondary, SMALL).asks(Nodes).causes(match &fetch.wanted {
             Wanted::ForRead(read) => A_CERTIFICATE + to_reads(&ToReads::Read(read.clone())).deferred_work,
-            Wanted::ForRight(..) => A_CERTIFICATE,
+            Wanted::ForChunk(..) => A_CERTIFICATE,
             Wanted::Nodes(addresses) => A_CERTIFICATE + A_NODE * addresses.len() as u32,
         }),
         ToMirror::Fetched { .. } => from(Server, LARGE).answers(Nodes),
@@ -234,6 +237,7 @@ fn to_chunks(message: &ToChunks) -> Row {
             Transfer::Here(_) => from(Server, CHUNK).answers(KeptChunk),
             Transfer::Lack => from(Server, SMALL).answers(KeptChunk),
             Transfer::Coming => from(Primary, SMALL).answers(KeptChunk),
+            Transfer::SentBy(_) => from(Primary, SMALL),
             Transfer::Take => from(Primary, SMALL).asks(Takeover),
             Transfer::Taken => from(Primary, SMALL).answers(Takeover),
         },

@@ -20,7 +20,7 @@ pub enum Register {
 }
 
 /// An entry of a ring's register.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Registered {
     Project(Box<RegisteredProject>),
     Revocation(PublicKey),

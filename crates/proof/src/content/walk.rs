@@ -55,6 +55,11 @@ impl Walk {
         Some(Need::Data(Piece { hash: subtree.root, size: subtree.size, range, offset }))
     }
 
+    /// Where in the file the index begins that [`Self::need`] returned.
+    pub fn offset_of_index(&self) -> u64 {
+        self.ahead.last().map_or(0, |(offset, _)| *offset)
+    }
+
     /// Opens the index that [`Self::need`] returned. [`Invalid::Content`] is the fault of whoever sent these bytes,
     /// and any other error is the fault of the content's author. After an error the walk stays where it was.
     pub fn open(&mut self, index: &[u8]) -> Result<(), Invalid> {

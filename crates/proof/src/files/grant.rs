@@ -1,4 +1,4 @@
-//! Rule W28: a *grant* is a right that is limited to a folder, or in time.
+//! Rule W28: a *grant* is a right that is limited to a folder, or in time. Whoever may not read the whole project is a *guest*.
 
 use std::time::Duration;
 
@@ -13,14 +13,18 @@ pub const MOST_GRANTS: usize = 16;
 /// For how long someone who may only add can replace her own version, as a growing file needs.
 pub const OWN_FOR: Duration = Duration::from_secs(24 * 3600);
 
+/// A file counts as at least this much against a drop box's limit, so that empty ones cannot be added for ever.
+pub const LEAST_DROPPED_BYTES: u64 = 4096;
+
 /// What an owner asks for. It takes the place of whatever `who` has for that very folder.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GrantChange {
     pub who: PublicKey,
-    /// Empty for the whole project. Otherwise it ends in a slash.
+    /// Empty for the whole project. Otherwise it ends in a slash, or is the path of a link's one file.
     pub folder: String,
     pub right: Option<Right>,
     pub until: Option<Time>,
+    pub link: Option<Link>,
 }
 
 /// A grant, as a ring keeps it.
@@ -33,20 +37,36 @@ pub struct Grant {
     /// The owner who gave it, and when.
     pub by: PublicKey,
     pub at: Time,
+    pub link: Option<Link>,
+}
+
+/// Rule W29: marks a grant whose key strangers share. So no file is the key's own, and it is shown nothing that was
+/// replaced or deleted before it was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Link {
+    /// How much it may still add in this ring.
+    pub bytes_left: u64,
 }
 
 impl GrantChange {
     /// Refuses a change that no ring would take, whatever its state.
     pub fn check(&self) -> Result<(), Invalid> {
-        let is_whole = self.folder.is_empty();
+        let is_of_a_file = !self.folder.is_empty() && !self.folder.ends_with('/');
+        let is_link = self.link.is_some();
         let flaw = match self.right {
             _ if self.folder.len() > PATH_BYTES => "a folder's path may have at most 1024 bytes",
-            _ if !is_whole && !self.folder.ends_with('/') => "a folder's path ends in a slash",
             _ if self.until.is_some_and(|until| until.0 % 1_000_000 != 0) => "a grant ends at a whole second",
-            None | Some(Right::Add) => return Ok(()),
-            Some(Right::Own | Right::Recover) => "an owner's right is for the whole project, and has no end",
-            Some(_) if !is_whole => "only the right to add can be given for one folder",
-            Some(_) if self.until.is_none() => "a grant to read or write needs an end",
+            None => return Ok(()),
+            Some(Right::Own | Right::Recover | Right::Guest) => {
+                "an owner's right is for the whole project, and has no end"
+            }
+            Some(Right::Write) if is_link => "a link may read or add",
+            Some(_) if is_link && self.until.is_none() => "a link needs an end",
+            Some(Right::Read) if is_link => return Ok(()),
+            Some(_) if is_of_a_file => "a folder's path ends in a slash",
+            Some(Right::Read | Right::Write) if self.folder.is_empty() && self.until.is_none() => {
+                "a grant to read or write the whole project needs an end"
+            }
             Some(_) => return Ok(()),
         };
         Err(Invalid::Malformed(flaw))
@@ -54,7 +74,58 @@ impl GrantChange {
 }
 
 impl Grant {
-    pub fn lets_add(&self, path: &str) -> bool {
-        self.right == Right::Add && path.starts_with(&self.folder)
+    /// Whether this file is one of the grant's.
+    pub fn covers(&self, path: &str) -> bool {
+        path == self.folder || self.covers_all_of(path)
+    }
+
+    /// Whether every path that begins so is one of the grant's.
+    pub fn covers_all_of(&self, prefix: &str) -> bool {
+        (self.folder.is_empty() || self.folder.ends_with('/')) && prefix.starts_with(&self.folder)
+    }
+
+    /// Whether this is the name of the grant's folder, or of one above it, with or without the slash.
+    pub fn is_below(&self, name: &str) -> bool {
+        let rest = self.folder.strip_prefix(name);
+        rest.is_some_and(|rest| name.ends_with('/') || rest.starts_with('/'))
+    }
+
+    pub fn lets_read(&self) -> bool {
+        self.right >= Right::Read
+    }
+
+    /// Whether it lets her save some file.
+    pub fn lets_save(&self) -> bool {
+        matches!(self.right, Right::Add | Right::Write)
+    }
+
+    /// What it gives her in the whole project.
+    pub fn right_in_project(&self) -> Right {
+        match self.right {
+            Right::Add => Right::Add,
+            right if self.folder.is_empty() && self.link.is_none() => right,
+            _ => Right::Guest,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn to_read(folder: &str) -> Grant {
+        let by = PublicKey([1; 32]);
+        Grant { folder: folder.into(), right: Right::Read, until: None, by, at: Time(0), link: None }
+    }
+
+    #[test]
+    fn a_grant_covers_no_name_that_only_begins_alike() {
+        let paths = ["a", "a/", "a/b", "a/b/", "a/b/c", "a/bc", "a/b.txt"];
+        let covered = |folder| Vec::from_iter(paths.into_iter().filter(|path| to_read(folder).covers(path)));
+        assert_eq!(covered("a/b/"), ["a/b/", "a/b/c"]);
+        assert_eq!(covered("a/b"), ["a/b"]);
+        assert!(!to_read("a/b").covers_all_of("a/b"));
+        let above = Vec::from_iter(paths.into_iter().filter(|path| to_read("a/bc/").is_below(path)));
+        assert_eq!(above, ["a", "a/", "a/bc"]);
     }
 }

@@ -4,6 +4,7 @@ pub mod after;
 pub(crate) mod attested;
 pub mod call;
 pub mod citation;
+pub mod countersigned;
 pub(crate) mod deletion;
 pub mod first_rules;
 pub mod grant;

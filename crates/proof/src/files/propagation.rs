@@ -70,7 +70,7 @@ pub struct Watermark {
 }
 
 /// A ring's watermarks in the catalog's log, and in the log of one project.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Watermarks {
     pub news: u64,
     pub project: Watermark,

@@ -147,10 +147,12 @@ pub enum Query {
     },
     /// The projects in which the reader has a right, from this key on. No proof answers it (rule Q11).
     OwnProjects(Key),
+    /// The grants that one key may use in the key's project: her own, and her groups'. The path only picks the ring.
+    GrantsOf(Key, PublicKey),
 }
 
 /// The result of a [`Query`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Found {
     /// The result of `Latest` or `Version`. A delete is a version too.
     Version(Option<Version>),
@@ -227,7 +229,7 @@ pub enum Found {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Listed {
     File { path: String, version: Version },
     Folder { path: String },
@@ -271,6 +273,7 @@ impl Query {
             | Self::Timeline(key)
             | Self::Keyring { key, .. }
             | Self::Grants { key, .. }
+            | Self::GrantsOf(key, _)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::IsConfirmed(key)
@@ -310,6 +313,7 @@ impl Query {
             | Self::Timeline(key)
             | Self::Keyring { key, .. }
             | Self::Grants { key, .. }
+            | Self::GrantsOf(key, _)
             | Self::Members { key, .. } => Some(key.project),
             Self::History { key, .. } | Self::List { prefix: key, .. } | Self::ListAt { prefix: key, .. } => {
                 Some(key.project)
@@ -376,6 +380,7 @@ impl Query {
             | Self::Timeline(key)
             | Self::Keyring { key, .. }
             | Self::Grants { key, .. }
+            | Self::GrantsOf(key, _)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::IsConfirmed(key)

@@ -57,7 +57,7 @@ pub struct Closure {
 }
 
 /// What one ring shows a member of a project, even of a closed one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Standing {
     /// The right that the member has while the project is open.
     pub right: Right,

@@ -243,13 +243,22 @@ pub enum Condition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = false)]
 pub enum Right {
-    Read = 2,
-    Write = 3,
-    Own = 4,
+    Read = 3,
+    Write = 4,
+    Own = 5,
     /// A recovery key's grant, which allows [`Op::Recover`] and nothing else. A lookup of a user's right never gives it.
     Recover = 0,
-    /// She may add files where her [grants](crate::grant) say, and read nothing.
-    Add = 1,
+    /// She may add files where her [grants](crate::grant) say. She is a guest.
+    Add = 2,
+    /// She may read or write only where her grants say.
+    Guest = 1,
+}
+
+impl Right {
+    /// Whether it only stands for grants, which do not let her read the whole project.
+    pub fn is_a_guests(self) -> bool {
+        matches!(self, Self::Guest | Self::Add)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -370,6 +379,8 @@ pub enum Refusal {
     Clash(Clash),
     #[error("another of the project's rings holds part of that name, and has not cleared it; try again")]
     Uncleared(Stamp),
+    #[error("the link has no room left for a file of that size; ask whoever made it for another")]
+    LinkFull,
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.

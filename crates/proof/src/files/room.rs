@@ -76,7 +76,7 @@ pub struct Books {
 }
 
 /// A ring's answer to [`crate::Query::Account`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Account {
     pub ledger: Ledger,
     pub books: Books,

@@ -31,7 +31,7 @@ pub struct Upload {
 }
 
 /// One page of an upload's parts. Each part is a [`Version`] with the part's number.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PartsPage {
     pub upload: Upload,
     pub parts: Vec<Version>,
@@ -40,7 +40,7 @@ pub struct PartsPage {
 }
 
 /// One page of a project's uploads, each with its file's path. It may be short, or empty, and not the last.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct UploadsPage {
     pub uploads: Vec<(String, Upload)>,
     /// The `from` of the following page.

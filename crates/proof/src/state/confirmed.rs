@@ -51,7 +51,10 @@ pub(super) fn is_suspended(
     user: &PublicKey,
 ) -> Result<bool, MissingNode> {
     Ok(!is_confirmed(map, project)?
-        && matches!(rights::right(map, project, user)?, Some(Right::Add | Right::Read | Right::Write)))
+        && matches!(
+            rights::right(map, project, user)?,
+            Some(Right::Guest | Right::Add | Right::Read | Right::Write)
+        ))
 }
 
 /// The right that the user may use now, if she may read. ⚠ Servers answer whoever has one.

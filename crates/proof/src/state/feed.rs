@@ -31,7 +31,7 @@ pub struct FeedQuery {
     pub may_wait: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FeedPage {
     /// The latest version of each file that has changed, which may be a delete.
     pub files: Vec<(String, Version)>,

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::reading::{Entries, is_full};
 use super::schema::{GRANT_ENDS, PAST_ALL, Part, section};
-use super::{Changes, State, confirmed, rights};
+use super::{Changes, confirmed, rights};
 use crate::grant::Grant;
 use crate::limits::PAGE_ITEMS;
 use crate::map::{Fetch, MissingNode, Reader};
@@ -43,7 +43,7 @@ fn grants_of(map: &mut impl Entries, project: ProjectId, who: &PublicKey) -> Loo
 }
 
 /// The grants that this key may use now: her person's own, and her groups'.
-fn usable_by(map: &mut impl Entries, project: ProjectId, key: &PublicKey) -> Lookup<Vec<Grant>> {
+pub(super) fn usable_by(map: &mut impl Entries, project: ProjectId, key: &PublicKey) -> Lookup<Vec<Grant>> {
     let mut usable = Vec::new();
     if rights::right(map, project, key)?.is_some() && confirmed::is_confirmed(map, project)? {
         for who in rights::names_of(map, project, key)? {
@@ -66,13 +66,6 @@ pub(super) fn page(map: &mut Reader<impl Fetch>, project: ProjectId, from: &Publ
         item = cursor.next(map)?;
     }
     Ok(Found::Grants { grants, next: None })
-}
-
-impl State {
-    /// Whether this key may add files anywhere in the project.
-    pub(super) fn may_add(&self, project: ProjectId, key: &PublicKey) -> Lookup<bool> {
-        Ok(usable_by(&mut self.0.reader(), project, key)?.iter().any(|grant| grant.lets_add(&grant.folder)))
-    }
 }
 
 impl Changes {

@@ -53,6 +53,10 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Standing(key, user) => closure::standing(map, key.project, user).map(Found::Standing),
         Query::Members { key, from } => members(map, key.project, from),
         Query::Grants { key, from } => super::grants::page(map, key.project, from),
+        Query::GrantsOf(key, user) => {
+            let grants = super::grants::usable_by(map, key.project, user)?;
+            Ok(Found::Grants { grants: grants.into_iter().map(|grant| (*user, grant)).collect(), next: None })
+        }
         Query::Keyring { key, from } => keyring::page(map, key.project, *from),
         Query::Watermarks(key) => propagation::watermarks(map, key.project).map(Found::Watermarks),
         Query::Register { part, from, .. } => super::register::page(map, *part, from),

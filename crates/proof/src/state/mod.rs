@@ -12,6 +12,7 @@ mod expired;
 mod feed;
 mod first_rules;
 mod grants;
+mod guests;
 mod halves;
 mod kept;
 mod keyring;
@@ -50,6 +51,7 @@ pub use chores::{Chore, ChoreKind};
 pub use confirmed::{Confirmed, Loss};
 pub use contents::{Bookmark, contents_of};
 pub use feed::{FeedPage, FeedQuery, Position};
+pub use guests::{Guest, SEARCHED_VERSIONS};
 pub use moment::Moment;
 pub use own_projects::OwnProjects;
 pub use publications::StagedChange;
@@ -141,10 +143,11 @@ impl State {
             .get_or(project, || self.0.reader().get(schema::RING, &crate::encode(&Note::Founder(project))))
     }
 
-    /// Whether the user may write to the project, or add to some of it. In the catalog, an enrolled user's devices may, to found projects.
+    /// Whether the user may write to the project, or save in some of it. In the catalog, an enrolled user's devices may, to found projects.
     pub fn is_writer(&self, project: ProjectId, user: &PublicKey) -> Result<bool, MissingNode> {
         if project != ProjectId::CATALOG {
-            return Ok(self.right(project, user)? >= Some(Right::Write) || self.may_add(project, user)?);
+            return Ok(self.right(project, user)? >= Some(Right::Write)
+                || self.guest(project, *user)?.is_some_and(|guest| guest.may_save()));
         }
         let record = |key: &Key| Ok(self.latest(key)?.and_then(|it| Record::from_metadata(&it.metadata)));
         Ok(person_acting(*user, record)?.is_some())

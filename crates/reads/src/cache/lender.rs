@@ -12,7 +12,8 @@ use keel_proof::map::{Address, Node};
 use keel_proof::{Blob, Directory, Hash, ServerId};
 use keel_wire::reads::{Fetch, Purpose, Wanted};
 
-use crate::serve::lookup::{look_up, look_up_right};
+use crate::serve::chunk_right;
+use crate::serve::lookup::look_up;
 use crate::trails::on_a_trail;
 
 /// The most nodes that one fetch may name.
@@ -146,7 +147,9 @@ fn find(directory: &Directory, states: &[Snapshot], fetch: &Fetch, offered: Vec<
     let (snapshot, trail) = on_a_trail(&states[0], offered);
     match wanted {
         Wanted::ForRead(read) => _ = look_up(directory, (&snapshot, None), read, |_| None),
-        Wanted::ForRight(project, user) => _ = look_up_right(&snapshot.state, *project, *user),
+        Wanted::ForChunk(chunk, user, place) => {
+            _ = chunk_right::look_up(&snapshot.state, *chunk, *user, place.as_deref(), |_| None)
+        }
         Wanted::Nodes(_) => {}
     }
     let mut nodes = trail.visited();

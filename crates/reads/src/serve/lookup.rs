@@ -3,14 +3,16 @@
 use keel_machine::Snapshot;
 use keel_machine::admission::KnownUser;
 use keel_proof::content::{ChunkId, Slice};
+use keel_proof::countersigned::{Countersigned, ProvenLookup};
 use keel_proof::map::MissingNode;
-use keel_proof::state::{Mark, State};
+use keel_proof::state::Mark;
 use keel_proof::{
     Answer, Blob, Certificate, Directory, Epoch, Found, Freshness, ProjectId, Proof, PublicKey, Query,
 };
-use keel_wire::reads::Read;
+use keel_wire::reads::{Read, Span};
 use keel_wire::reply::Reply;
 
+use super::countersigning::Unsigned;
 use super::recent::name_of;
 
 /// The proof of an answer.
@@ -18,6 +20,7 @@ pub enum Proved {
     Whole(Answer, Option<Freshness>),
     /// See [`Reply::Abridged`].
     Abridged(Option<Certificate>, Proof),
+    Countersigned(Answer, Option<Freshness>, Countersigned),
 }
 
 impl Proved {
@@ -25,6 +28,9 @@ impl Proved {
         match self {
             Self::Whole(answer, freshness) => Reply::Answer { answer, freshness, slice },
             Self::Abridged(certificate, proof) => Reply::Abridged { certificate, proof, slice },
+            Self::Countersigned(answer, freshness, countersigned) => {
+                Reply::Countersigned { answer, freshness, countersigned, slice }
+            }
         }
     }
 }
@@ -38,6 +44,11 @@ pub enum LookedUp {
     Found {
         proved: Proved,
         user: Option<KnownUser>,
+        bytes: Bytes,
+    },
+    ForGuest {
+        unsigned: Box<Unsigned>,
+        user: KnownUser,
         bytes: Bytes,
     },
 }
@@ -71,7 +82,7 @@ pub fn look_up(
             let (_, answer) = prove(newest, *epoch, &floor.marks, &Query::IsSuspended(project, key))?;
             return Ok(LookedUp::Unconfirmed(answer));
         }
-        return Ok(LookedUp::Denied(answer));
+        return Ok(look_up_for_guest(newest, project, read, chunk)?.unwrap_or(LookedUp::Denied(answer)));
     }
     let (found, proved) = if may_abridge(read, newest) {
         prove_abridged(newest, older, read)?
@@ -91,16 +102,53 @@ pub fn look_up(
         Some(project) if is_known(newest, read)? => Some(KnownUser::in_project(&newest.state, project, key)?),
         _ => None,
     };
+    let bytes = project.map_or(Bytes::Unasked, |project| bytes_of(project, &found, read.span, chunk));
+    Ok(LookedUp::Found { proved, user, bytes })
+}
+
+/// `None` unless one of her grants lets her learn the result. ⚠ She is never given the proof of a lookup among files.
+fn look_up_for_guest(
+    snapshot: &Snapshot,
+    project: ProjectId,
+    read: &Read,
+    chunk: impl FnOnce(&ChunkId) -> Option<Blob>,
+) -> Result<Option<LookedUp>, MissingNode> {
+    let Snapshot { state, certificate, .. } = snapshot;
+    let Some(guest) = state.guest(project, read.delegation.user)? else { return Ok(None) };
+    let (found, proof) = state.prove(&certificate.header.range, &read.query)?;
+    if !guest.may_learn(state, &read.query, &found)? {
+        return Ok(None);
+    }
+    let user = KnownUser::in_project(state, project, read.delegation.user)?;
+    // To bring room, she must show this proof to another ring. It has only figures.
+    if matches!(read.query, Query::Account(_)) {
+        let proved = Proved::Whole(complete(snapshot, read.epoch, &read.floor.marks, proof)?, None);
+        return Ok(Some(LookedUp::Found { proved, user: Some(user), bytes: Bytes::Unasked }));
+    }
+    let unsigned = Box::new(Unsigned {
+        answer: without_a_lookup(snapshot, read.epoch, &read.floor.marks)?,
+        committee: snapshot.epoch_chain.committee().clone(),
+        lookup: ProvenLookup { header: certificate.header.clone(), query: read.query.clone(), proof },
+        found: keel_proof::encode(&found).into(),
+    });
+    Ok(Some(LookedUp::ForGuest { unsigned, user, bytes: bytes_of(project, &found, read.span, chunk) }))
+}
+
+fn bytes_of(
+    project: ProjectId,
+    found: &Found,
+    span: Option<Span>,
+    chunk: impl FnOnce(&ChunkId) -> Option<Blob>,
+) -> Bytes {
     let content = if let Found::Version(Some(version)) = found { version.content } else { None };
-    let bytes = match (project, content.filter(|content| content.depth == 0), read.span) {
-        (Some(project), Some(content), Some(span)) if span.start < span.end.min(content.size) => {
+    match (content.filter(|content| content.depth == 0), span) {
+        (Some(content), Some(span)) if span.start < span.end.min(content.size) => {
             let id = ChunkId { project, hash: content.root };
             Bytes::Of(id, chunk(&id))
         }
-        (Some(_), Some(_), Some(_)) => Bytes::EmptySpan,
+        (Some(_), Some(_)) => Bytes::EmptySpan,
         _ => Bytes::Unasked,
-    };
-    Ok(LookedUp::Found { proved, user, bytes })
+    }
 }
 
 /// Proves an answer without the parts that the client holds. It uses the client's header if that gives the same answer as
@@ -145,18 +193,6 @@ fn is_known(snapshot: &Snapshot, read: &Read) -> Result<bool, MissingNode> {
 
 pub fn is_enrolled(catalog: &Snapshot, user: &PublicKey) -> Result<bool, MissingNode> {
     catalog.state.is_writer(ProjectId::CATALOG, user)
-}
-
-/// The user as admission knows her, if she may read the project.
-pub fn look_up_right(
-    state: &State,
-    project: ProjectId,
-    user: PublicKey,
-) -> Result<Option<KnownUser>, MissingNode> {
-    match state.right(project, &user)? {
-        Some(_) => KnownUser::in_project(state, project, user).map(Some),
-        None => Ok(None),
-    }
 }
 
 /// The answer to `user`, if she may not read the project.

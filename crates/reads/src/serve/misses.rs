@@ -8,7 +8,7 @@ use keel_wire::reads::{Held, Read, Wanted};
 use keel_wire::reply::Declined;
 
 use super::reader::Reader;
-use super::{ChunkRead, Reads, accepts, look_up_right};
+use super::{ChunkRead, Reads, accepts};
 use crate::ctx::Ctx;
 use crate::trails::on_a_trail;
 
@@ -34,7 +34,7 @@ impl Miss {
                 read.held = Held::default();
                 Wanted::ForRead(read)
             }
-            Missed::Chunk(_, read) => Wanted::ForRight(read.chunk.project, read.delegation.user),
+            Missed::Chunk(_, read) => Wanted::ForChunk(read.chunk, read.delegation.user, read.place.clone()),
         };
         (self.snapshot.state.root(), wanted)
     }
@@ -105,8 +105,7 @@ impl Reads {
         let (snapshot, trail) = on_a_trail(&miss.snapshot, nodes);
         match miss.read {
             Missed::Chunk(link, read) => {
-                let is_whole =
-                    look_up_right(&snapshot.state, read.chunk.project, read.delegation.user).is_ok();
+                let is_whole = read.look_up_right(ctx, &snapshot).is_ok();
                 if is_whole {
                     self.on_chunk_read(ctx, &snapshot, link, read);
                 } else {

@@ -4,8 +4,10 @@
 //! an older, [`recent`] header proves the answer. A denial has no proof, which would show who has a right (rule Q9).
 
 pub mod answers;
+pub mod chunk_right;
 pub mod cold;
 mod content;
+pub mod countersigning;
 mod fresh;
 pub mod lookup;
 mod misses;
@@ -24,17 +26,20 @@ use keel_proof::limits::QUERY_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::state::MOST_MARKS;
 use keel_proof::{Delegation, Epoch, EpochChange, Freshness, Header, Height, Invalid, ProjectId, Query};
+use keel_proof::{Hash, ServerId, Signature};
 use keel_wire::Tag;
-use keel_wire::reads::{MOST_HELD_NODES, Read, Span};
+use keel_wire::reads::{MOST_HELD_NODES, Place, Read, Span};
 use keel_wire::reply::{Declined, Reply};
 
 use crate::ctx::Ctx;
 use answers::Recipient;
+use chunk_right::ChunkRight;
 use cold::ColdRead;
 use content::{Contents, Delivery};
+use countersigning::{Countersigning, Signed};
 use fresh::Rounds;
 pub use lookup::is_enrolled;
-use lookup::{Bytes, LookedUp, Proved, look_up, look_up_right, without_a_lookup};
+use lookup::{Bytes, LookedUp, Proved, look_up, without_a_lookup};
 pub use misses::Miss;
 use reader::Reader;
 use recent::{RecentHeaders, name_of};
@@ -61,6 +66,7 @@ pub struct Reads {
     recent: RecentHeaders,
     reserve: Reserve,
     watchers: Watchers,
+    countersigning: Countersigning<Enclosed>,
     /// The lowest height that a newly held read waits for.
     wanted: Option<Height>,
     pub rounds: Rounds,
@@ -77,6 +83,22 @@ pub struct ChunkRead {
     pub delegation: Delegation,
     pub chunk: ChunkId,
     pub span: Span,
+    pub place: Option<Box<Place>>,
+}
+
+/// What goes with a guest's answer. A chunk is read again once it is needed, so that waiting takes little memory.
+struct Enclosed {
+    freshness: Option<Freshness>,
+    bytes: Bytes,
+    span: Option<Span>,
+}
+
+impl ChunkRead {
+    fn look_up_right(&self, ctx: &Ctx, snapshot: &Snapshot) -> Result<ChunkRight, MissingNode> {
+        let disk = &ctx.topology.context.disk;
+        let user = self.delegation.user;
+        chunk_right::look_up(&snapshot.state, self.chunk, user, self.place.as_deref(), |id| disk.chunk(id))
+    }
 }
 
 impl Reader {
@@ -94,6 +116,7 @@ impl Reads {
             recent,
             reserve,
             watchers: Watchers::default(),
+            countersigning: Countersigning::default(),
             wanted: None,
             rounds,
             contents: Contents::new(),
@@ -168,7 +191,7 @@ impl Reads {
     }
 
     pub fn on_chunk_read(&mut self, ctx: &mut Ctx, snapshot: &Snapshot, link: Link, read: ChunkRead) {
-        let ChunkRead { tag, delegation, chunk, span } = read;
+        let ChunkRead { tag, delegation, chunk, span, .. } = read;
         let header = &snapshot.certificate.header;
         if let Err(why) = check_delegation(ctx, link, &delegation) {
             return ctx.decline(link, tag, Declined::Invalid(header.epoch, why.to_string()));
@@ -179,8 +202,8 @@ impl Reads {
             return ctx.decline(link, tag, Declined::NotHere(newest.to_vec()));
         }
         let mut to = Recipient { link, tag, account: Account::Strangers, patience: None };
-        match look_up_right(&snapshot.state, chunk.project, delegation.user) {
-            Ok(Some(user)) => {
+        match read.look_up_right(ctx, snapshot) {
+            Ok(ChunkRight::Granted(user)) => {
                 if chunk.project != ProjectId::CATALOG {
                     ctx.recognise(link, user);
                     to.account = Account::User(user);
@@ -188,7 +211,11 @@ impl Reads {
                 let disk = &ctx.topology.context.disk;
                 self.contents.deliver(ctx, chunk, || disk.chunk(&chunk), Delivery { to, span, answer: None });
             }
-            Ok(None) => {
+            Ok(ChunkRight::Unknown(index)) => {
+                self.contents.prefetch(ctx, index);
+                ctx.decline(link, tag, Declined::Behind(None));
+            }
+            Ok(ChunkRight::Denied) => {
                 let answer =
                     without_a_lookup(snapshot, Epoch(0), &[]).expect("it needs no node without marks");
                 ctx.answer(to, Reply::Denied { answer, freshness: None });
@@ -226,6 +253,7 @@ impl Reads {
         let held = self.held.front().map(|(until, _)| *until);
         [held, self.rounds.deadline(), self.watchers.deadline(), self.contents.deadline()]
             .into_iter()
+            .chain([self.countersigning.deadline()])
             .flatten()
             .min()
     }
@@ -237,6 +265,7 @@ impl Reads {
             reader.decline(ctx, behind());
         }
         self.recent.expire(ctx.now.instant);
+        self.countersigning.poll(ctx);
         self.watchers.poll(ctx, snapshot).into_iter().for_each(|reader| self.rounds.join(reader));
         let Some(snapshot) = snapshot else { return self.rounds.abandon(ctx) };
         if std::mem::take(&mut self.advanced) {
@@ -335,6 +364,15 @@ impl Reads {
             LookedUp::OwnProjects(answer, own) => {
                 return ctx.answer(to, Reply::OwnProjects { answer, freshness, own });
             }
+            LookedUp::ForGuest { unsigned, user, mut bytes } => {
+                ctx.recognise(link, user);
+                to.account = Account::User(user);
+                if let Bytes::Of(_, stored) = &mut bytes {
+                    *stored = None;
+                }
+                let enclosed = Enclosed { freshness, bytes, span: read.span };
+                return self.countersigning.ask(ctx, to, *unsigned, enclosed);
+            }
             LookedUp::Found { proved, user, bytes } => (proved, user, bytes),
         };
         if let Proved::Whole(_, attested) = &mut proved {
@@ -344,7 +382,21 @@ impl Reads {
             ctx.recognise(link, user);
             to.account = Account::User(user);
         }
-        match (bytes, read.span) {
+        self.deliver(ctx, to, proved, bytes, read.span);
+    }
+
+    pub fn on_countersigned(&mut self, ctx: &mut Ctx, from: ServerId, digest: Hash, signature: Signature) {
+        for signed in self.countersigning.on_signature(ctx, from, digest, signature) {
+            let Signed { to, answer, countersigned, rest: Enclosed { freshness, mut bytes, span } } = signed;
+            if let Bytes::Of(chunk, stored) = &mut bytes {
+                *stored = ctx.topology.context.disk.chunk(chunk);
+            }
+            self.deliver(ctx, to, Proved::Countersigned(answer, freshness, countersigned), bytes, span);
+        }
+    }
+
+    fn deliver(&mut self, ctx: &mut Ctx, to: Recipient, proved: Proved, bytes: Bytes, span: Option<Span>) {
+        match (bytes, span) {
             (Bytes::Of(chunk, stored), Some(span)) => {
                 self.contents.deliver(ctx, chunk, || stored, Delivery { to, span, answer: Some(proved) });
             }

@@ -77,10 +77,18 @@ impl Watchers {
 fn has_no_news(ctx: &Ctx, Snapshot { certificate, state, .. }: &Snapshot, read: &Read) -> bool {
     let (Query::Feed(query), header) = (&read.query, &certificate.header) else { return false };
     let look_up = || -> Result<bool, MissingNode> {
-        if state.right(query.prefix.project, &read.delegation.user)?.is_none() {
+        let (project, user) = (query.prefix.project, read.delegation.user);
+        let is_reader = state.right(project, &user)?.is_some();
+        let guest = if is_reader { None } else { state.guest(project, user)? };
+        if !is_reader && guest.is_none() {
             return Ok(false);
         }
         let (found, _) = state.prove(&header.range, &read.query)?;
+        if let Some(guest) = guest
+            && !guest.may_learn(state, &read.query, &found)?
+        {
+            return Ok(false);
+        }
         Ok(matches!(found, Found::Feed(page) if page.is_empty_for(header, query)))
     };
     query.may_wait

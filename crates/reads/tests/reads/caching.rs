@@ -207,11 +207,16 @@ fn a_cache_that_holds_no_node_gives_a_stranger_nothing_and_a_reader_her_chunk() 
     assert_eq!(answer.proof, Proof::default());
 
     let span = Span { start: 0, end: 1 };
-    world
-        .ask(second, ToReads::ReadChunk { tag: Tag(1 << 40), delegation: stranger, ring: RING, chunk, span });
+    world.ask(
+        second,
+        ToReads::ReadChunk { tag: Tag(1 << 40), delegation: stranger, ring: RING, chunk, span, place: None },
+    );
     assert!(matches!(world.reply(Tag(1 << 40)), Reply::Denied { .. }));
     let delegation = world.delegation(&key("owner", 0));
-    world.ask(third, ToReads::ReadChunk { tag: Tag(1 << 41), delegation, ring: RING, chunk, span });
+    world.ask(
+        third,
+        ToReads::ReadChunk { tag: Tag(1 << 41), delegation, ring: RING, chunk, span, place: None },
+    );
     assert!(matches!(world.reply(Tag(1 << 41)), Reply::Slice(_)));
 }
 

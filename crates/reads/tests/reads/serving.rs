@@ -62,7 +62,7 @@ fn a_chunk_goes_only_to_a_reader_of_its_project_and_by_its_own_ring() {
     let (chunk, span) = (chunk(&world, b"first"), Span { start: 0, end: u64::MAX });
     let mut read = |tag, user, ring| {
         let (tag, delegation) = (Tag(tag), world.delegation(&key(user, 0)));
-        world.ask(ServerId(0), ToReads::ReadChunk { tag, delegation, ring, chunk, span });
+        world.ask(ServerId(0), ToReads::ReadChunk { tag, delegation, ring, chunk, span, place: None });
         world.reply(tag)
     };
     assert!(matches!(read(1, "owner", RING), Reply::Slice(_)));

@@ -349,7 +349,7 @@ impl User {
         let Some(need) = download.walk.need() else {
             return Some(Told::Found(download.found, download.bytes.into()));
         };
-        let operation = Operation::Fetch { key: download.key.clone(), need: need.clone() };
+        let operation = Operation::Fetch { key: download.key.clone(), need: need.clone(), within: None };
         self.start(now, id, operation, Stage::Fetching(download, need));
         None
     }

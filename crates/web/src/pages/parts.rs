@@ -107,6 +107,7 @@ pub fn count(number: u64, noun: &str) -> String {
 pub fn right(right: Right) -> &'static str {
     match right {
         Right::Add => "Contributor",
+        Right::Guest => "Guest",
         Right::Read => "Reader",
         Right::Write => "Writer",
         Right::Own => "Owner",

@@ -125,9 +125,15 @@ fn to_tree(pins: &mut Pins) {
         patience_ms: 1000,
         held: Held { header: Some((EPOCH, HEIGHT)), nodes: vec![NodeId::of(&HASH)] },
     };
+    let place = Some(Box::new(keel_wire::reads::Place { path: "path".into(), root: HASH, offset: 9 }));
+    let lookup = Box::new(keel_proof::countersigned::ProvenLookup {
+        header: header(),
+        query: read.query.clone(),
+        proof: Proof(vec![blob()]),
+    });
     pins.variants([
         ToReads::Read(Box::new(read.clone())),
-        ToReads::ReadChunk { tag, delegation, ring, chunk: CHUNK, span: SPAN },
+        ToReads::ReadChunk { tag, delegation, ring, chunk: CHUNK, span: SPAN, place: place.clone() },
         ToReads::Attested { ring, epoch, nonce: HASH, attestation: attestation() },
         ToReads::Mirror { ring, message: ToMirror::Pin(EPOCH) },
         ToReads::GetStatus(TAG),
@@ -141,8 +147,10 @@ fn to_tree(pins: &mut Pins) {
         ToReads::GetKept(TAG, TIME),
         ToReads::Carry { reply_to: REPLY_TO, update: update() },
         ToReads::Carried(TAG, carried_vote()),
+        ToReads::Countersign { ring, lookup },
+        ToReads::Countersigned { ring, digest: HASH, signature: SIGNATURE },
     ]);
-    let right = Wanted::ForRight(PROJECT, DELEGATION.user);
+    let right = Wanted::ForChunk(CHUNK, DELEGATION.user, place);
     pins.variants([
         ToMirror::Follow { held: Some(HEIGHT), mend: true, idle: false, wish: Wish::EVERYTHING },
         ToMirror::Push(Push { blocks: vec![block()], tip: tip(), more: true }),
@@ -215,6 +223,7 @@ fn to_chunks(pins: &mut Pins) {
         Transfer::Taken,
         Transfer::Refill,
         Transfer::Expect,
+        Transfer::SentBy(DELEGATION.user),
     ]);
     pins.variants([Response::Slice(Slice(blob())), Response::Lack(HEIGHT), Response::NotYet]);
 }
@@ -259,6 +268,15 @@ fn replies(pins: &mut Pins) {
                 projects: vec![(PROJECT, Some("name".into()))],
                 next: Some(PROJECT),
             },
+        },
+        Reply::Countersigned {
+            answer: answer(),
+            freshness: freshness(),
+            countersigned: keel_proof::countersigned::Countersigned {
+                found: blob(),
+                signatures: vec![(keel_proof::ServerId(3), SIGNATURE)],
+            },
+            slice: Some(Slice(blob())),
         },
     ]);
     pins.variants([

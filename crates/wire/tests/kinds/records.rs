@@ -150,6 +150,7 @@ fn requests(pins: &mut Pins) {
             folder: "path/".into(),
             right: Some(Right::Add),
             until: Some(TIME),
+            link: Some(grant::Link { bytes_left: 9 }),
         })),
         Op::DeleteFiles(vec![Deletion { path: "path".into(), version: VersionNumber(3) }]),
     ]);
@@ -235,6 +236,7 @@ fn requests(pins: &mut Pins) {
         Query::IsSuspended(PROJECT, USER),
         Query::Grants { key: Key::new(PROJECT, "path"), from: USER },
         Query::OwnProjects(key()),
+        Query::GrantsOf(key(), USER),
     ]);
     pins.structure(keel_proof::state::Loss {
         era: keel_proof::Era(3),
@@ -419,7 +421,7 @@ fn state(pins: &mut Pins) {
     pins.structure(Limits { period_s: 10, split_by_name: true, ..Limits::default() });
     pins.structure(Split { ring: RING, range: range(), at: None, by_name: true, expires: TIME });
     pins.structure(Takeover { order: HASH, owner: USER, time: TIME });
-    pins.variants([Right::Read, Right::Write, Right::Own, Right::Recover, Right::Add]);
+    pins.variants([Right::Read, Right::Write, Right::Own, Right::Recover, Right::Add, Right::Guest]);
     pins.variants([
         Outcome::Saved(NUMBER),
         Outcome::Conflict { latest: NUMBER, live: true },
@@ -458,6 +460,7 @@ fn state(pins: &mut Pins) {
         Refusal::Guard,
         Clash(keel_proof::provided::Clash { path: 1, name_bytes: 2 }),
         Uncleared(Stamp(1)),
+        LinkFull,
     ]);
 }
 

@@ -76,6 +76,9 @@ pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply
             }
         }
         (Reply::Outcomes(outcomes), _) => forge_certificate(ctx, &mut outcomes.certificate, None),
+        (Reply::Countersigned { countersigned, .. }, _) => {
+            countersigned.found = keel_proof::encode(&keel_proof::Found::Version(None)).into();
+        }
         (Reply::OwnProjects { own, .. }, _) => own.projects.clear(),
         (Reply::Receipt(receipt), _) => receipt.expires.0 ^= 1 << 40,
         (Reply::HeldChunks { held, lacking }, _) => std::mem::swap(held, lacking),

@@ -16,9 +16,11 @@ mod ended_rights;
 pub mod exit;
 mod folder;
 pub mod group;
+mod link;
 mod log;
 mod ls;
 mod mv;
+mod open_link;
 mod outcome;
 mod pipes;
 mod private;
@@ -77,6 +79,8 @@ pub enum Command {
     Share(share::Share),
     Unshare(share::Unshare),
     #[command(subcommand)]
+    Link(link::Command),
+    #[command(subcommand)]
     Group(group::Command),
     #[command(subcommand)]
     Device(device::Command),
@@ -100,6 +104,7 @@ impl Command {
             Project(
                 project::Command::Ls | project::Command::Show { .. } | project::Command::Members { .. },
             ) => false,
+            Link(command) => !matches!(command, link::Command::Ls { .. }),
             Device(command) => matches!(command, device::Command::Rm { .. }),
             Sync(_) | Publish(_) | Mv(_) | Rm(_) | Restore(_) => true,
             _ => matches!(self, Snapshot(_) | Project(_) | Share(_) | Unshare(_) | Group(_)),
@@ -120,6 +125,9 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
     if let Command::Certificate(certificate::Command::Check(args)) = command {
         return certificate::check(args, options);
     }
+    if let Command::Link(link::Command::Open(args)) = command {
+        return open_link::run(args, options).await;
+    }
     let user_ctx = UserCtx::open(options)?;
     if command.may_update() {
         user_ctx.profile.require_room()?;
@@ -132,6 +140,7 @@ async fn run_command(command: &Command, options: &Options) -> Result<()> {
         Command::Diff(args) => diff::run(&user_ctx, args).await,
         Command::Snapshot(command) => snapshot::run(&user_ctx, command).await,
         Command::Mv(args) => mv::run(&user_ctx, args).await,
+        Command::Link(command) => link::run(&user_ctx, command).await,
         Command::Du(args) => du::run(&user_ctx, args).await,
         Command::Restore(args) => restore::run(&user_ctx, args).await,
         Command::Verify(args) => verify::run(&user_ctx, args).await,

@@ -20,6 +20,7 @@ use crate::commands::typed;
   keel share demo alice --right write
   keel share demo @ocean-lab    whoever is in that group, now or later
   keel share demo alice --until 2027-09-01
+  keel share keel://demo/paper/ bob --right write    and nothing outside that folder
   keel share keel://demo/raw/ microscope --right add")]
 pub struct Share {
     #[command(flatten)]
@@ -54,7 +55,7 @@ enum Fate {
 
 #[derive(clap::Args)]
 struct Target {
-    /// A project. The right to add can also be for one folder, as keel://PROJECT/FOLDER.
+    /// A project, or one of its folders as keel://PROJECT/FOLDER.
     #[arg(value_name = "PROJECT", value_parser = project_or_folder)]
     place: Address,
     /// An enrolled user's name, the key that their `keel whoami` shows, or @ and a group's name.
@@ -170,7 +171,7 @@ async fn run(
     Ok(line)
 }
 
-fn word(right: Right) -> String {
+pub fn word(right: Right) -> String {
     format!("{right:?}").to_lowercase()
 }
 
@@ -178,7 +179,8 @@ fn limit_of(grant: &keel_proof::grant::Grant) -> String {
     let place =
         if grant.folder.is_empty() { String::new() } else { format!(" in {}", printable(&grant.folder)) };
     let until = grant.until.map(|until| format!(" until {}", show::date(until))).unwrap_or_default();
-    format!("  ({}{place}{until})", word(grant.right))
+    let kind = if grant.link.is_some() { "a link to " } else { "" };
+    format!("  ({kind}{}{place}{until})", word(grant.right))
 }
 
 pub async fn members(user_ctx: &UserCtx, name: &str) -> Result<()> {
@@ -196,7 +198,7 @@ pub async fn members(user_ctx: &UserCtx, name: &str) -> Result<()> {
         let limits = String::from_iter(grants.iter().map(limit_of));
         let grants = Vec::from_iter(grants.iter().map(|it| {
             let (until, by, at) = (it.until.map(show::date), it.by.to_string(), show::date(it.at));
-            json!({ "folder": it.folder, "right": word(it.right), "until": until, "by": by, "at": at })
+            json!({ "folder": it.folder, "right": word(it.right), "until": until, "by": by, "at": at, "is_link": it.link.is_some() })
         }));
         Line {
             text: format!("{key}  {:<5}  {who}{limits}{remark}", right.as_deref().unwrap_or("none")),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_proof::content::{CHUNK_BYTES, ChunkId, Need, Piece, Slice};
 use keel_proof::{Blob, Hash, Invalid, Key, ProjectId, PublicKey, RingId, ServerId};
 use keel_wire::Message;
-use keel_wire::reads::{Span, ToReads};
+use keel_wire::reads::{Place, Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
 
 use crate::core::introduction;
@@ -23,6 +23,7 @@ pub(crate) struct Fetch {
     ring: RingId,
     project: ProjectId,
     need: Need,
+    place: Option<Box<Place>>,
 }
 
 impl Fetch {
@@ -31,13 +32,15 @@ impl Fetch {
         session: Session,
         key: &Key,
         need: Need,
+        within: Option<(Hash, u64)>,
     ) -> Result<HedgedRequest<Self>, Error> {
         let ring = ctx.cluster_view.ring_of(key)?;
         let bytes = match &need {
             Need::Index(_) => INDEX_BYTES,
             Need::Data(piece) => piece.range.end.saturating_sub(piece.range.start).min(2 * CHUNK_BYTES),
         };
-        let fetch = Self { session, ring, project: key.project, need };
+        let place = within.map(|(root, offset)| Box::new(Place { path: key.path.clone(), root, offset }));
+        let fetch = Self { session, ring, project: key.project, need, place };
         Ok(HedgedRequest::new(fetch, ring, false).of_chunk(bytes))
     }
 
@@ -86,7 +89,14 @@ impl Question for Fetch {
         };
         let (tag, delegation, chunk) =
             (ctx.tag, self.session.delegation(), ChunkId { project: self.project, hash });
-        Message::Reads(ToReads::ReadChunk { tag, delegation, ring: self.ring, chunk, span })
+        Message::Reads(ToReads::ReadChunk {
+            tag,
+            delegation,
+            ring: self.ring,
+            chunk,
+            span,
+            place: self.place.clone(),
+        })
     }
 
     fn ping(&self, ctx: &Ctx) -> Option<Message> {

@@ -107,6 +107,7 @@ impl Task for Newest {
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
         let (claimed, is_fresh) = match &reply {
             Reply::Answer { answer, freshness, .. }
+            | Reply::Countersigned { answer, freshness, .. }
             | Reply::Denied { answer, freshness }
             | Reply::Unconfirmed { answer, freshness } => (Some(&answer.certificate), freshness.is_some()),
             Reply::Abridged { certificate, .. } => (certificate.as_ref(), false),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use keel_proof::ProjectId;
 use keel_proof::content::{Piece, Slice};
+use keel_proof::countersigned::Countersigned;
 use keel_proof::limits::{LEAP, OUTCOME_RETENTION};
 use keel_proof::map::Node;
 use keel_proof::state::{MOST_MARKS, OwnProjects, Past};
@@ -215,6 +216,29 @@ impl Read {
             ctx.cluster_view.proofs.keep(&self.query, &certificate, visited);
         }
         Ok((Certified { value: value.into_inner(), certificate, proof, age, server }, past, is_fresh))
+    }
+
+    /// As [`Self::verify`], for a guest's answer (rule Q12).
+    fn verify_countersigned(
+        &self,
+        ctx: &mut Ctx,
+        server: ServerId,
+        (answer, freshness): (Answer, Option<Freshness>),
+        countersigned: &Countersigned,
+    ) -> Result<(Certified<Found>, Past, bool), ServerError> {
+        let (certificate, is_fresh) = self.verify_header(ctx, &answer, freshness)?;
+        let header = &certificate.header;
+        self.check_range(ctx, header)?;
+        let committee = ctx.cluster_view.committee(self.ring);
+        // Members who have left are no longer counted on to be honest.
+        if countersigned.signatures.iter().any(|(signer, _)| committee.member(*signer).is_err()) {
+            return Err(ServerError::Retired);
+        }
+        let value =
+            ctx.cluster_view.verifier().countersigned(committee, header, &self.query, countersigned)?;
+        let past = Past::new(header, &answer.proof.0)?;
+        let age = age_of(ctx, header, is_fresh);
+        Ok((Certified { value, certificate, proof: Proof::default(), age, server }, past, is_fresh))
     }
 
     /// Counts a denial, whose header must pass the same checks as an answer's. It ends the read only by rule Q9.
@@ -479,6 +503,10 @@ impl Question for Read {
                 let certificate = certificate.ok_or(Invalid::Malformed("it has no certificate"))?;
                 let answer = Answer { epoch_changes: Vec::new(), certificate, proof };
                 let answer = self.verify(ctx, from, answer, None, &self.cached.nodes)?;
+                self.finish(ctx, answer, slice)
+            }
+            Reply::Countersigned { answer, freshness, countersigned, slice } => {
+                let answer = self.verify_countersigned(ctx, from, (answer, freshness), &countersigned)?;
                 self.finish(ctx, answer, slice)
             }
             Reply::Denied { answer, freshness } => self.count_denial(ctx, from, answer, freshness),

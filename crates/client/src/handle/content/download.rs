@@ -76,8 +76,7 @@ impl User {
         }
     }
 
-    /// As [`Self::download_pieces`], for content that need not be a whole version's.
-    pub(super) async fn download_chunks(
+    async fn download_chunks(
         &self,
         key: &Key,
         content: Content,
@@ -85,8 +84,11 @@ impl User {
         sink: impl Sink<Bytes, Error = io::Error> + Unpin,
     ) -> Result<(), Error> {
         let (found, pieces) = mpsc::channel(PIECES_AHEAD);
-        tokio::try_join!(self.walk(key, content, range, found), self.fetch_pieces(key, pieces, sink))
-            .map(drop)
+        tokio::try_join!(
+            self.walk(key, content, range, found),
+            self.fetch_pieces(key, content.root, pieces, sink)
+        )
+        .map(drop)
     }
 
     /// Fills a draft with this content, and syncs it. Bytes that an earlier download left in the draft are checked,
@@ -140,7 +142,7 @@ impl User {
             if size.is_some() {
                 kept.insert(chunk.hash);
             } else {
-                let index = self.fetch_chunk(key, Need::Index(chunk.hash)).await?.0;
+                let index = self.fetch_chunk(key, Need::Index(chunk.hash), None).await?.0;
                 walk.open(&index).map_err(Error::Invalid)?;
             }
         }
@@ -151,7 +153,7 @@ impl User {
                 return Ok(false);
             }
             if matches!(need, Need::Index(_)) && !walk.skip_if(|subtree| !opened.insert(subtree)) {
-                let index = self.fetch_chunk(key, need).await?.0;
+                let index = self.fetch_chunk(key, need, None).await?.0;
                 walk.open_decrypted(&self.decrypt_index(key.project, &index).await?)
                     .map_err(Error::Invalid)?;
             }
@@ -215,7 +217,7 @@ impl User {
             if let Need::Data(piece) = need {
                 found.send(piece).await.ok();
             } else {
-                let index = self.fetch_index(key, need).await?;
+                let index = self.fetch_index(key, need, Some((content.root, walk.offset_of_index()))).await?;
                 let opened = if key.project.is_private() {
                     walk.open_decrypted(&self.decrypt_index(key.project, &index).await?)
                 } else {
@@ -231,6 +233,7 @@ impl User {
     async fn fetch_pieces(
         &self,
         key: &Key,
+        root: Hash,
         mut pieces: mpsc::Receiver<Piece>,
         mut sink: impl Sink<Bytes, Error = io::Error> + Unpin,
     ) -> Result<(), Error> {
@@ -240,7 +243,7 @@ impl User {
                 biased;
                 Some(piece) = pieces.recv(), if transfer.has_room() => {
                     let flight = transfer.begin(self.client.driver().now(), piece.range.end - piece.range.start);
-                    under_way.push_back(self.fetch_piece(key, piece).map(|fetched| (flight, fetched)));
+                    under_way.push_back(self.fetch_piece(key, root, piece).map(|fetched| (flight, fetched)));
                 }
                 Some((flight, fetched)) = under_way.next() => {
                     let (bytes, arrived) = fetched?;
@@ -260,13 +263,19 @@ impl User {
     }
 
     /// Returns the bytes, and when they arrived.
-    async fn fetch_piece(&self, key: &Key, piece: Piece) -> Result<(Bytes, Instant), Error> {
+    pub(super) async fn fetch_piece(
+        &self,
+        key: &Key,
+        root: Hash,
+        piece: Piece,
+    ) -> Result<(Bytes, Instant), Error> {
+        let within = Some((root, piece.offset));
         let wanted = stored_piece(key.project, &piece);
-        let (stored, arrived) = match self.fetch_chunk(key, Need::Data(wanted.clone())).await {
+        let (stored, arrived) = match self.fetch_chunk(key, Need::Data(wanted.clone()), within).await {
             // Either the server or the writer has lied about a range of a private chunk. The whole chunk settles it.
             Err(Error::Invalid(Invalid::Content)) => {
                 let whole = Need::Data(Piece { range: 0..wanted.size, ..wanted });
-                let (chunk, arrived) = self.fetch_chunk(key, whole).await?;
+                let (chunk, arrived) = self.fetch_chunk(key, whole, within).await?;
                 let Range { start, end } = wanted.range;
                 (chunk.0.slice(start.min(end) as usize..end as usize).into(), arrived)
             }
@@ -275,8 +284,13 @@ impl User {
         Ok((self.decrypt_data(key.project, piece.size, piece.range, stored).await?, arrived))
     }
 
-    pub(super) async fn fetch_chunk(&self, key: &Key, need: Need) -> Result<(Blob, Instant), Error> {
-        let operation = Operation::Fetch { key: key.clone(), need };
+    pub(super) async fn fetch_chunk(
+        &self,
+        key: &Key,
+        need: Need,
+        within: Option<(Hash, u64)>,
+    ) -> Result<(Blob, Instant), Error> {
+        let operation = Operation::Fetch { key: key.clone(), need, within };
         let fetched = self.run(key, operation, 3 * READ_PATIENCE).await;
         // A server's denial proves nothing, and so has counted as a lack of the chunk. A fresh read proves one.
         if matches!(fetched, Err(Error::BytesLost(_))) {

@@ -27,12 +27,22 @@ impl NewIndexes {
 }
 
 impl User {
+    /// Joining uploads needs their indexes.
+    pub(super) fn keep_indexes(&self, key: &Key, NewIndexes(indexes): &NewIndexes) {
+        indexes.iter().for_each(|(hash, index)| _ = self.keep_index(key, *hash, index));
+    }
+
     /// The stored content that a save of this file could extend.
     pub(super) async fn extensible(&self, key: &Key, recency: Recency) -> Result<Option<Content>, Error> {
         if self.mode.is_some() {
             return Ok(None);
         }
-        let latest = Box::pin(self.stat_stored(key, Pick::Latest, recency)).await?;
+        let latest = match Box::pin(self.stat_stored(key, Pick::Latest, recency)).await {
+            Ok(latest) if !latest.is_countersigned() => latest,
+            // A guest is served an index only on the way to a chunk.
+            Ok(_) | Err(Error::Denied) => return Ok(None),
+            Err(error) => return Err(error),
+        };
         let counts_once = latest.certificate.header.ruleset >= Ruleset::SECOND;
         Ok(latest.value.and_then(|latest| latest.content).filter(|old| counts_once && old.depth > 0))
     }
@@ -51,7 +61,7 @@ impl User {
             start.indexes.push(match ours.iter().rfind(|(ours, _)| *ours == hash) {
                 // The file's next save will need it.
                 Some((_, index)) => self.keep_index(key, hash, index),
-                None => Box::pin(self.fetch_index(key, Need::Index(hash))).await?,
+                None => Box::pin(self.fetch_index(key, Need::Index(hash), None)).await?,
             });
         }
         Ok((start.saving(new) > 0).then_some(start))

@@ -33,13 +33,18 @@ impl Default for Indexes {
 
 impl User {
     /// The index that a walk needs.
-    pub(super) async fn fetch_index(&self, key: &Key, need: Need) -> Result<Blob, Error> {
+    pub(super) async fn fetch_index(
+        &self,
+        key: &Key,
+        need: Need,
+        within: Option<(Hash, u64)>,
+    ) -> Result<Blob, Error> {
         let Need::Index(hash) = need else { unreachable!("only an index is asked for") };
         let Indexes(cache) = &self.client.0.indexes;
         if let Some(index) = cache.get(&(key.project, hash)) {
             return Ok(index);
         }
-        Ok(self.keep_index(key, hash, &self.fetch_chunk(key, need).await?.0))
+        Ok(self.keep_index(key, hash, &self.fetch_chunk(key, need, within).await?.0))
     }
 
     /// Caches a copy, since the index may be a slice of a larger buffer.

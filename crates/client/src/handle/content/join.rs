@@ -5,8 +5,7 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use futures_util::{SinkExt, StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_proof::content::{CHUNK_BYTES, Content, Piece};
 use keel_proof::{Invalid, Key};
 use tokio::sync::mpsc;
@@ -63,9 +62,25 @@ impl User {
         {
             return self.relay(from, ranges, to).await;
         }
-        match self.index(to, ranges.to_vec(), noted).await {
-            Ok(roots) => self.get_receipts(to, roots, keel_net::now()).await,
+        match self.index(from, to, ranges.to_vec(), noted).await {
+            Ok(roots) => self.share_or_relay(from, ranges, to, roots).await,
             Err(error) => Err(self.explain(to, error).await),
+        }
+    }
+
+    /// Gets receipts for content that is made of these ranges' chunks. A guest must send them herself (rule X15).
+    pub(super) async fn share_or_relay(
+        &self,
+        from: &Key,
+        ranges: &[(Content, Range<u64>)],
+        to: &Key,
+        roots: Roots,
+    ) -> Result<Staged, Error> {
+        match self.get_receipts(to, roots, keel_net::now()).await {
+            Err(Error::NotStored(report)) if report.most_lack_content() && self.is_guest_at(to).await => {
+                Box::pin(self.relay(from, ranges, to)).await
+            }
+            staged => staged,
         }
     }
 
@@ -98,6 +113,7 @@ impl User {
     /// chunks, so each chunk is taken as it is found, and each new index is sent as it is made.
     async fn index(
         &self,
+        from: &Key,
         key: &Key,
         ranges: Vec<(Content, Range<u64>)>,
         noted: &mut NewIndexes,
@@ -107,7 +123,7 @@ impl User {
         let walk = stream::iter(ranges).map(move |(content, range)| {
             let (found, chunks) = mpsc::channel(AT_ONCE);
             begun.send(chunks).ok();
-            self.chunks_of(key, content, range, found)
+            self.chunks_of(from, key, content, range, found)
         });
         let walk = walk.buffer_unordered(AT_ONCE).try_for_each(|()| async { Ok(()) });
         let build = async move {
@@ -140,15 +156,17 @@ impl User {
     /// chunk.
     async fn chunks_of(
         &self,
+        from: &Key,
         key: &Key,
         content: Content,
         range: Range<u64>,
         chunks: mpsc::Sender<Content>,
     ) -> Result<(), Error> {
-        let (found, mut pieces) = mpsc::channel(AT_ONCE);
+        let (found, mut pieces) = mpsc::channel::<Piece>(AT_ONCE);
         let pass_on = async {
             let (mut count, mut bytes) = (0, 0);
-            while let Some(Piece { hash, size, range, .. }) = pieces.recv().await {
+            while let Some(piece) = pieces.recv().await {
+                let Piece { hash, size, range, .. } = piece.clone();
                 (count, bytes) = (count + 1, bytes + (range.end - range.start));
                 if count > SPARE_CHUNKS + bytes / LEAST_MEAN_CHUNK_BYTES {
                     return Err(Error::Invalid(Invalid::Malformed(
@@ -157,10 +175,7 @@ impl User {
                 }
                 let mut chunk = Content { size, root: hash, depth: 0 };
                 if range != (0..size) {
-                    let mut parts = Vec::<Bytes>::new();
-                    let sink = (&mut parts).sink_map_err(std::io::Error::other);
-                    Box::pin(self.download_chunks(key, chunk, range, sink)).await?;
-                    let bytes = Bytes::from(parts.concat());
+                    let (bytes, _) = Box::pin(self.fetch_piece(from, content.root, piece)).await?;
                     let (roots, cut) = self.encoder(key.project).await?.chunk(bytes);
                     chunk = roots.readers;
                     self.put_chunk(key, cut, None).await?;
@@ -169,6 +184,6 @@ impl User {
             }
             Ok(())
         };
-        tokio::try_join!(self.walk(key, content, range, found), pass_on).map(drop)
+        tokio::try_join!(self.walk(from, content, range, found), pass_on).map(drop)
     }
 }

@@ -230,7 +230,7 @@ impl User {
             return self.relay(from, &[(content, WHOLE)], to).await;
         }
         match Roots::of(from.project, content) {
-            Some(roots) => self.get_receipts(to, roots, keel_net::now()).await,
+            Some(roots) => self.share_or_relay(from, &[(content, WHOLE)], to, roots).await,
             None => self.stage_joined(from, &[(content, WHOLE)], to).await,
         }
     }
@@ -296,6 +296,9 @@ impl User {
         }
         let roots = builder.finish(&self.encoder(key.project).await?, &mut chunks);
         indexes.note(&chunks);
+        if !is_plain_save {
+            self.keep_indexes(key, &indexes);
+        }
         under_way.extend(chunks.into_iter().map(|chunk| put(&mut transfer, chunk)));
         let all_stored = async {
             while let Some(stored) = under_way.next().await {

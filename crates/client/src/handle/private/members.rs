@@ -326,7 +326,7 @@ fn has_role_for(keyring: &Keyring, grants: &[Grant]) -> bool {
 
 fn role_with(right: Right) -> Role {
     match right {
-        Right::Add | Right::Read | Right::Write => Role::Member,
+        Right::Guest | Right::Add | Right::Read | Right::Write => Role::Member,
         Right::Own => Role::Owner,
         Right::Recover => Role::Recovery,
     }

@@ -152,7 +152,9 @@ kinds! {
     }
     ToReads {
         Read(read),
-        ReadChunk { tag, delegation, ring, chunk, span },
+        ReadChunk { tag, delegation, ring, chunk, span, place },
+        Countersign { ring, lookup },
+        Countersigned { ring, digest, signature },
         Attested { ring, epoch, nonce, attestation },
         Mirror { ring, message },
         GetStatus(tag),
@@ -189,7 +191,7 @@ kinds! {
         Receipt(tag, receipt),
     }
     Step { Offer { hashes, source }, Put { relays, bytes }, GetReceipt { content, source, age_ms }, RunErrand { errand, signature, relays } }
-    Transfer { Push { bytes, relays }, Want { wait }, Here(bytes), Lack, Coming, Take, Taken, Refill, Expect }
+    Transfer { Push { bytes, relays }, Want { wait }, Here(bytes), Lack, Coming, Take, Taken, Refill, Expect, SentBy(guest) }
     Response { Slice(slice), Lack(height), NotYet }
     Reply {
         Answer { answer, freshness, slice },
@@ -197,6 +199,7 @@ kinds! {
         Denied { answer, freshness },
         Unconfirmed { answer, freshness },
         OwnProjects { answer, freshness, own },
+        Countersigned { answer, freshness, countersigned, slice },
         Slice(slice),
         HeldChunks { held, lacking },
         Receipt(receipt),
@@ -242,7 +245,8 @@ structures! {
 }
 
 wholes! {
-    Pace, Share, Wanted, keel_proof::state::OwnProjects,
+    Pace, Share, Wanted, keel_proof::state::OwnProjects, keel_wire::reads::Place,
+    keel_proof::countersigned::Countersigned, keel_proof::countersigned::ProvenLookup,
     bool, u8, u16, u32, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Epoch, Era, Term, Evidence, Freshness, Hash, Header,
     Height, Holdings, Order, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
     Errand, keel_wire::Inline, keel_proof::LayoutProof, keel_proof::Signature, BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,

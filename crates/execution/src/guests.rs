@@ -1,0 +1,134 @@
+//! What a request may do by its author's grants (rules W28 and W29). ⚠ An operation that is not listed here needs a right in
+//! the whole project.
+
+use keel_proof::call::Action;
+use keel_proof::grant::{Grant, LEAST_DROPPED_BYTES, OWN_FOR};
+use keel_proof::provided::Guard;
+use keel_proof::{Attested, Condition, Op, Refusal, Request, Right};
+
+use crate::execution::{Execution, Step, require};
+use crate::files::{holds, is_live};
+
+/// The grants that one author may use.
+struct Grants(Vec<Grant>);
+
+impl Grants {
+    fn with(&self, right: Right) -> impl Iterator<Item = &Grant> {
+        self.0.iter().filter(move |grant| grant.right == right)
+    }
+
+    fn let_write(&self, path: &str) -> bool {
+        self.with(Right::Write).any(|grant| grant.covers(path))
+    }
+
+    /// A refusal tells her whether the guard holds.
+    fn let_ask(&self, guard: &Guard) -> bool {
+        let is_hers = |grant: &Grant| match guard {
+            Guard::Path(path, _) => grant.covers(path) || grant.is_below(path),
+            Guard::NothingBelow(folder) => grant.covers_all_of(folder),
+        };
+        self.0.iter().any(is_hers)
+    }
+}
+
+impl Execution {
+    pub(crate) fn is_granted(&self, request: &Request, needed: Right) -> Step<bool> {
+        let grants = Grants(self.state.grants_usable_by(request.key.project, &request.author)?);
+        if let Op::Provided(provided) = &request.op
+            && !provided.guards.iter().all(|guard| grants.let_ask(guard))
+        {
+            return Ok(false);
+        }
+        let mut to_save = grants.0.iter().filter(|grant| grant.lets_save());
+        Ok(match (needed, request.op.plain()) {
+            (Right::Read, Op::Attest(attested)) => {
+                matches!(**attested, Attested::Version(_))
+                    && grants.0.iter().any(|grant| grant.lets_read() && grant.covers(&request.key.path))
+            }
+            (Right::Write, Op::GiveCredit(_) | Op::ShowAccount(_) | Op::HoldRoom(_)) => {
+                to_save.next().is_some()
+            }
+            // Between rings, a save also clears the folders above her own.
+            (Right::Write, Op::ClearName(name)) => {
+                to_save.any(|grant| grant.covers(name) || name.ends_with('/') && grant.is_below(name))
+            }
+            (Right::Write, _) => {
+                self.is_a_change(request, &grants)? || self.is_an_addition(request, &grants)?
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether all that the request changes is in folders that she may write.
+    fn is_a_change(&self, request: &Request, grants: &Grants) -> Step<bool> {
+        if !grants.let_write(&request.key.path) {
+            return Ok(false);
+        }
+        Ok(match request.op.plain() {
+            Op::Save { .. } | Op::Delete { .. } | Op::Call(_) => true,
+            Op::BeginPublication | Op::Stage(_) | Op::AbandonPublication(_) => true,
+            Op::Move(moves) => moves.iter().all(|it| grants.let_write(&it.from) && grants.let_write(&it.to)),
+            Op::DeleteFiles(files) => files.iter().all(|file| grants.let_write(&file.path)),
+            Op::Publish(publish) => {
+                let open = self.state.publications(request.key.project)?;
+                open.iter().all(|it| it.id != publish.publication || grants.let_write(&it.folder))
+            }
+            _ => false,
+        })
+    }
+
+    fn is_an_addition(&self, request: &Request, grants: &Grants) -> Step<bool> {
+        let covering = grants.with(Right::Add).filter(|grant| grant.covers(&request.key.path));
+        let Some(grant) = covering.min_by_key(|grant| grant.link.is_some()) else { return Ok(false) };
+        let condition = match request.op.plain() {
+            Op::Save { condition, .. } => *condition,
+            Op::Call(call) if grant.link.is_none() => match &call.action {
+                Action::Save { condition, .. } | Action::CompleteFromPart { condition, .. } => *condition,
+                Action::BeginUpload { .. } | Action::SavePart { .. } | Action::AbortUpload(_) => {
+                    return Ok(true);
+                }
+                Action::Recall | Action::Cancel => return Ok(true),
+                _ => return Ok(false),
+            },
+            _ => return Ok(false),
+        };
+        if !self.replaces_only_her_own(request, grant, condition)? {
+            return Ok(false);
+        }
+        // A file would hide another's folder of that name, and the reverse.
+        self.require_a_tree(request)?;
+        require(grant.link.is_none_or(|link| dropped_bytes(request) <= link.bytes_left), Refusal::LinkFull)?;
+        Ok(true)
+    }
+
+    fn replaces_only_her_own(&self, request: &Request, grant: &Grant, condition: Condition) -> Step<bool> {
+        let latest = self.state.latest(&request.key)?;
+        // Under a limit on their number, her versions would push out those of a deleted file.
+        let counts_versions = self.ledger(request.key.project)?.settings.keep_versions.is_some();
+        let would_replace =
+            (is_live(latest.as_ref()) || counts_versions) && holds(condition, latest.as_ref());
+        let Some(latest) = latest.filter(|_| would_replace) else { return Ok(true) };
+        let age = self.timeline.latest_since(latest.time, self.time).since(latest.time);
+        Ok(grant.link.is_none()
+            && age < OWN_FOR
+            && self.state.person_of(&latest.author)? == self.member_behind(request)?)
+    }
+
+    /// Counts a save that has applied against its author's drop box, if she has one there.
+    pub(crate) fn charge_link(&mut self, request: &Request) -> Step {
+        let project = request.key.project;
+        if self.state.right(project, &request.author)? >= Some(Right::Write) {
+            return Ok(());
+        }
+        let holder = self.member_behind(request)?;
+        let mut grants = self.state.grants_of(project, &holder)?;
+        let mut covering = grants.iter_mut().filter(|grant| grant.covers(&request.key.path));
+        let Some(link) = covering.find_map(|grant| grant.link.as_mut()) else { return Ok(()) };
+        link.bytes_left = link.bytes_left.saturating_sub(dropped_bytes(request));
+        Ok(self.state.set_grants_of(project, holder, grants)?)
+    }
+}
+
+fn dropped_bytes(request: &Request) -> u64 {
+    request.content().map_or(0, |content| content.size).max(LEAST_DROPPED_BYTES)
+}
