@@ -95,7 +95,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Links that leave the folder](links-that-leave-the-folder.md): which of them a download makes, and what an upload says
 - [Asking first](asking-first.md): before a command erases, empties or replaces, and units that people misread
 - [A person's devices](devices.md): keys that prove whose they are, and what a recovery does to them
-- [Grants](grants.md): rights that end at a time or only add, and two designs for sharing a folder
+- [Grants](grants.md): rights that end, one folder for a guest whose answers are countersigned, and links
 - [Rights that end](rights-that-end.md): a recovery key that can only add an owner, and a new key after a revocation
 - [Private projects](private-projects.md): keys that no server vouches for, and the attack on the design
 - [S3 as tools expect it](s3-as-tools-expect-it.md): why rclone was slow, and who pays for an MD5

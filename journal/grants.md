@@ -1,7 +1,7 @@
 # Grants
 
-**Decided:** a right may end at a time, and `add` may be for one folder (rule W28). The ring takes a grant away when it is due, so nothing that reads a right needs a clock.
-**Status:** holds, and is half done: see [What is left](#what-is-left). **Code:** `proof/src/state/grants.rs`, `execution/src/grants.rs`, `client/src/handle/grants.rs`.
+**Decided:** a right may end at a time, or be for one folder (rule W28). The ring takes a grant away when it is due, so nothing that reads a right needs a clock. A guest's answers are countersigned (Q12), and a link is a key with a grant (W29).
+**Status:** holds. **Code:** `proof/src/state/{grants,guests}.rs`, `execution/src/{grants,guests}.rs`, `reads/src/serve/{countersigning,chunk_right}.rs`, `chunks/src/sent.rs`, `keel/src/share_links.rs`.
 
 **The problem.** An instrument's key could read and delete a whole project, and a visitor's right lasted until someone remembered it.
 
@@ -24,22 +24,45 @@ Ends are whole seconds, so the first block of a new second is exact. One block e
 ## The right to add
 
 `Right::Add` is below `Read`, and the lookup that servers use never gives it. So no path of reading had to change, and one that is written later refuses her too. She can prove her own right, which shows her a few members' keys and the project's totals.
-One function lists what she may do, and all else needs the right to write. A save tells her whether its name is taken, and an upload whether the project holds bytes that she has. Neither shows her a byte.
+One function lists what she may do, and all else needs the right to write. A save tells her whether its name is taken.
+She gets no listing. An empty one would be a wrong answer, on which a sync would act. One of her own files leaks the others' names through its cursor, unless the ring keeps an index for each adder.
+
+## Reading one folder
+
+A leaf of the map holds 16 whole files, so any proof shows a folder's neighbours: a model's study found 15 to 21 foreign names in a watcher's memory.
+
+| option | why not |
+|---|---|
+| Views: sections that repeat the versions below a folder | The study's design, and our first plan. It costs a write for each save, a chore to fill a view, and shedding in a split. It has no history, so a long listing could not be read at one moment. Only it would work at a site that is cut off. |
+| The reader asks f+1 members, and compares | They answer under different headers. In a busy folder they never agree, and when they do she cannot tell whose header is the honest one. Moments and the feed's positions need that. |
+| The same, under a header that she names | A member would have to keep every recent state. |
+| **One server answers, and f+1 members check its proof and sign the result** | Chosen. A member needs no state for that, and the result is exact for one header, so the client above its core did not change. Any secondary can serve it. |
+
+A read costs a round trip to the nearest other member, and each member a check and a signature. The identity key signs, since the reads part has it, and a voting key may be in a slow device. It is not replaced at each epoch, so only the newest committee's signatures count.
+
+## A hash is no key
+
+Chunks are kept by project and hash, and a former member may know a hash.
+
+**Reading.** The request names the file, its content's root and an offset, and the server walks the indexes on its disk. A version's number would spare the search of the history, but a download knows only its content, and 20 callers would have changed.
+
+**Saving.** She could save a known hash in her folder, and read it back.
+
+| option | why not |
+|---|---|
+| She sends each chunk to every member | Four times an instrument's uplink. |
+| A keyed hash of each chunk as proof that she has it | Both sides hash everything twice. |
+| **The member that took the chunk tells the others** | Chosen. Its word is enough, since a dishonest member can leak a plain project anyway. The client does not know that it is a guest's. |
+
+In a first draft only that member told the others. A liar could have told a different two for each chunk, so that no honest member ever had all the notes. Now each repeats what it knows when it is offered the chunk.
+
+## Links
+
+The first draft made a link an ordinary guest. But strangers share its key. One who dropped a file could then replace another's for a day, and a link to a folder showed every file that had been deleted from it. Hence rule W29.
 
 ## What is left
 
-**She cannot yet use `cp -r`, `sync`, or S3's uploads in parts.** Each reads first: a listing, or her upload's record. **No folder can be shared for reading or writing,** and there are no links. All of that needs answers that show no neighbour, and a leaf of the map holds 16 files.
-
-| | views | answers on the word of f+1 members |
-|---|---|---|
-| what it is | Sections that repeat the versions below one folder, or those of one adder. A guest's lookup runs there. | As a denial is believed (rule Q9), so is any result without its proof. |
-| a read costs | what it does today, at her own site | a round trip to f+1 members, and again if they differ |
-| a save costs | one more write for each view | nothing |
-| history, and listings at one moment | none | both, if the first page is read again at its moment |
-| a cut-off site | works | does not |
-| the hard part | filling a new view, and shedding it in a split | the floor must rise to the highest header that agreed, and the feed needs its proof's serials |
-
-An adder's view begins empty, so it needs no filling, and every interface would then work for her unchanged. That is the step to take first.
-
-**Both designs leave a hole in the chunks.** A member gives a receipt for content that it already holds. A guest who may both save and read, or two guests together, could name a known hash and read it back.
-So a guest's receipt must count only chunks that have arrived since her upload began, and her read of a chunk must name the version that holds it. This is why folders have no `read` yet, though the rest of it was in reach.
+- A guest's fresh read is two round trips in a row. The attestations and the signatures could be asked for together.
+- All members are sent each proof, where the nearest f+1 would do.
+- A guest's copy sends its bytes again, and her growing file counts whole against a quota.
+- No model has these rules.

@@ -75,7 +75,7 @@ pub enum Error {
         "the version was saved, but a quorum of its ring lacks its bytes, so they are lost; save the file again: {0}"
     )]
     BytesLost(FailureReport),
-    #[error("you may not read this project; ask an owner to share it with you")]
+    #[error("you may not read this project, or that part of it; ask an owner to share it with you")]
     Denied,
     #[error("refused: {0}")]
     Refused(Refusal),

@@ -173,6 +173,8 @@ impl Links {
         match Box::pin(self.follow(link)).await {
             Ok(target) => Ok(Some(target)),
             Err(Error::Link(_) | Error::NotKept(_) | Error::BytesLost(_) | Error::Privacy(_)) => Ok(None),
+            // It leads out of a guest's folder.
+            Err(Error::Denied) => Ok(None),
             Err(error) => Err(error),
         }
     }

@@ -73,7 +73,7 @@ impl Mount {
     ) -> Result<Self> {
         let exact = Exact::new(project.clone());
         let is_fixed = project.is_read_only();
-        let may_write = !is_fixed && exact.may_write().await?;
+        let may_write = !is_fixed && exact.may_write(&options.top).await?;
         let only_reads = options.is_read_only || is_fixed;
         let about = About {
             identity: if only_reads { READER } else { exact.identity() },

@@ -146,7 +146,7 @@ fn w28_a_ring_refuses_a_grant_that_it_could_not_keep_to() {
     let mut ring = Ring::with_project();
     let later = Some(Time((ring.time + MINUTE).0 / 1_000_000 * 1_000_000));
     for op in [
-        change(GUEST, "raw/", Some(Right::Read), later),
+        change(GUEST, "raw", Some(Right::Read), later),
         change(GUEST, "raw", Some(Right::Add), None),
         change(GUEST, "", Some(Right::Own), later),
         change(OWNER, "", Some(Right::Write), later),

@@ -190,7 +190,11 @@ impl Restoring {
     pub async fn run(self, project: &Project, count_one: &impl Fn()) -> Result<Report> {
         let restored = self.items.iter().map(|item| &*item.old.path);
         let project = &project.keeping_pairs(restored.chain(self.deletes.iter().map(|(path, _)| &**path)));
-        let folders = self.restore_folders_above(project).await.map_err(Cause::without_ticket);
+        let folders = match self.restore_folders_above(project).await {
+            // Those above a guest's folder are not hers.
+            Err(Cause::Denied) => Ok(()),
+            restored => restored.map_err(Cause::without_ticket),
+        };
         folders.about(format!("the folders above {}", project.address(&self.top)))?;
         let moment = self.restore.moment();
         if let Some(moment) = moment {

@@ -145,10 +145,15 @@ impl Exact {
         keel.remembering(list).await
     }
 
-    /// Whether the user has the right to write.
-    pub async fn may_write(&self) -> Result<bool> {
-        let right = self.project.keel.user.right(self.project.record.id, Recency::NEVER_BACKWARD).await?;
-        Ok(right.ok_or(Cause::Denied)? >= Right::Write)
+    /// Whether the user has the right to write in this folder, or in one below it.
+    pub async fn may_write(&self, folder: &str) -> Result<bool> {
+        let (user, id) = (&self.project.keel.user, self.project.record.id);
+        if user.right(id, Recency::NEVER_BACKWARD).await?.ok_or(Cause::Denied)? >= Right::Write {
+            return Ok(true);
+        }
+        let grants = user.own_grants(&Key::new(id, folder), Recency::NEVER_BACKWARD).await?;
+        let mut to_write = grants.iter().filter(|grant| grant.right == Right::Write);
+        Ok(to_write.any(|grant| grant.covers(folder) || grant.folder.starts_with(folder)))
     }
 
     /// The indexes of those entries whose bytes a recovery has lost. Only a writer with a quorum finds any.

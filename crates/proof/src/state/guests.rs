@@ -40,15 +40,17 @@ impl Guest {
             Query::Account(_) => self.may_save(),
             Query::GrantsOf(_, whose) => *whose == self.key,
             Query::Latest(key) if self.since(&key.path).is_some() => true,
+            Query::History { key, .. } if self.since(&key.path) == Some(Time(0)) => true,
             // A path is resolved from the top, since any of its folders could be a link.
-            Query::Latest(key) => is_nothing(found) && self.readable().any(|grant| grant.is_below(&key.path)),
+            Query::Latest(key) | Query::History { key, before: None, .. } => {
+                is_nothing(found) && self.readable().any(|grant| grant.is_below(&key.path))
+            }
             Query::Version(key, _) => match (self.since(&key.path), found) {
                 (Some(since), Found::Version(Some(version))) if version.time < since => {
                     state.latest(key)?.as_ref() == Some(version)
                 }
                 (since, _) => since.is_some(),
             },
-            Query::History { key, .. } => self.since(&key.path) == Some(Time(0)),
             Query::List { prefix, deleted: false, .. } => {
                 let is_her_files = |grant: &Grant| prefix.path.strip_suffix('/') == Some(&grant.folder);
                 self.since_below(prefix).is_some() || is_nothing(found) && self.readable().any(is_her_files)
@@ -125,6 +127,7 @@ fn shown_since(grant: &Grant) -> Time {
 fn is_nothing(found: &Found) -> bool {
     match found {
         Found::Version(version) => version.as_ref().is_none_or(|version| version.content.is_none()),
+        Found::History(versions, _) => versions.is_empty(),
         Found::Page { items, next } => items.is_empty() && next.is_none(),
         _ => false,
     }

@@ -6,7 +6,7 @@ use keel_proof::Listed;
 use serde_json::{Value, json};
 
 use super::address::{Address, When};
-use super::exit::usage;
+use super::exit::{note, usage};
 use super::folder::{Attributes, Kind};
 use super::project;
 use super::show::{self, Line, printable};
@@ -45,7 +45,10 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     } else if args.deleted {
         return list_deleted(user_ctx, &address.join("")).await;
     }
-    let mut count = list(user_ctx, args, &address.join("")).await?;
+    let mut count = match list(user_ctx, args, &address.join("")).await {
+        Ok(count) => count,
+        Err(error) => return Err(naming_own_folders(user_ctx, address, error).await),
+    };
     if count == 0 && !address.is_folder() {
         count = list(user_ctx, args, address).await?;
     }
@@ -54,6 +57,19 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     } else {
         Ok(())
     }
+}
+
+/// A guest is denied the top of her project, which is where she would look for her folders.
+async fn naming_own_folders(user_ctx: &UserCtx, address: &Address, error: anyhow::Error) -> anyhow::Error {
+    if error.downcast_ref::<keel::Error>().is_some_and(|it| it.kind() == keel::ErrorKind::Denied)
+        && let Ok(project) = user_ctx.present(address).await
+    {
+        for grant in project.own_grants().await.unwrap_or_default() {
+            let place = project.address(&grant.folder);
+            note!("you may {}: {}", super::share::word(grant.right), printable(&place.to_string()));
+        }
+    }
+    error
 }
 
 /// Shows the items that start with `prefix`, and returns how many there were. A folder's marker is shown only for

@@ -34,7 +34,7 @@ impl User {
     }
 
     /// Whether the ring has this version's bytes now. A writer has a quorum sign receipts for them. Members sign
-    /// none for a reader, who fetches the bytes.
+    /// none for a reader or a guest, who fetches the bytes.
     pub async fn has_bytes(&self, key: &Key, number: VersionNumber, content: Content) -> Result<bool, Error> {
         if content.size == 0 {
             return Ok(true);
@@ -43,10 +43,10 @@ impl User {
             Some(roots) => roots,
             None => Roots { readers: content, stored: self.stored_content(key, number).await? },
         };
+        let fetch = || self.download(key, content, WHOLE, tokio::io::sink());
         let shown = match self.get_receipts(key, roots, keel_net::now()).await {
-            Err(Error::Refused(Refusal::Denied)) => {
-                self.download(key, content, WHOLE, tokio::io::sink()).await
-            }
+            Err(Error::Refused(Refusal::Denied)) => fetch().await,
+            Err(Error::NotStored(_)) if self.is_guest_at(key).await => fetch().await,
             receipts => receipts.map(drop),
         };
         match shown {
