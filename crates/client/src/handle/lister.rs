@@ -1,7 +1,7 @@
 //! A listing of many pages, which shows each ring's files at one moment (rule Q5). So it never shows half of a move.
 
 use keel_proof::state::Moment;
-use keel_proof::{Found, Hash, Key, KeyRange, Listed, PublicKey, Query, Refusal};
+use keel_proof::{Hash, Key, KeyRange, Listed, Refusal};
 
 use super::{Page, Paging, User};
 use crate::core::Floor;
@@ -140,9 +140,7 @@ impl<'a> Lister<'a> {
     /// project that it has erased or never had, and a sync would then delete every copy.
     async fn require_project(&mut self) -> Result<(), Error> {
         let Some(key) = self.in_doubt.clone() else { return Ok(()) };
-        let query = Query::Members { key: key.clone(), from: PublicKey([0; 32]) };
-        let (reading, _) = Box::pin(self.user.ask(&key, query, None, Recency::NEVER_BACKWARD)).await?;
-        if matches!(reading.found, Found::Members { members, .. } if members.is_empty()) {
+        if Box::pin(self.user.standing(&key, Recency::NEVER_BACKWARD)).await?.is_none() {
             Box::pin(self.user.client.check_not_removed(key.project)).await?;
             return Err(Error::Denied);
         }
