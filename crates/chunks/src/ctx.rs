@@ -20,6 +20,7 @@ use crate::sent::Sent;
 use crate::supply::{Found, Request, Supply};
 use crate::unsaved::{self, Unsaved};
 use crate::unstored::Unstored;
+use crate::walked::WalkedIndexes;
 
 /// The unfinished uploads that one leaver hands to us may take our free space divided by this. Nothing proves that a
 /// writer sent them.
@@ -39,6 +40,7 @@ pub struct Ctx {
     pub unstored: Unstored,
     pub unsaved: Unsaved,
     pub sent: Sent,
+    pub walked: WalkedIndexes,
     /// The uploads whose offers have each chunk fetched. The intake bounds these, and removes them.
     pub offered_by: BTreeMap<ChunkId, BTreeSet<Owner>>,
     /// For each leaver, the most that the chunks which we fetched at its request may take, and when they expire.
@@ -62,6 +64,7 @@ impl Ctx {
             unstored: Unstored::default(),
             unsaved: Unsaved::default(),
             sent: Sent::default(),
+            walked: WalkedIndexes::default(),
             offered_by: BTreeMap::new(),
             handed_over: BTreeMap::new(),
             damaged: Vec::new(),

@@ -51,6 +51,8 @@ pub struct Options {
     pub owner: Option<Owner>,
     /// Only the chunks that this guest has sent count (rule X15).
     pub guest: Option<PublicKey>,
+    /// When the receipt was asked for, by the ring's time.
+    pub asked: Option<Time>,
 }
 
 /// Which of the chunks that the disk lists count as held without being read back.
@@ -187,7 +189,7 @@ impl Gathering {
             if size.is_none() && self.is_reading_index(hash, ctx, out) {
                 return Ok(Progress::Waiting);
             }
-            let index = Aside::finish(&mut self.index).flatten();
+            let index = self.take_index(hash, ctx);
             if !is_admitted && ctx.local_chunks.size(&self.id(hash)).is_none() {
                 return Err(Failure::OverQuota);
             }
@@ -225,6 +227,13 @@ impl Gathering {
         })
     }
 
+    /// Whether the client may have to ask again. The next gathering must then be quicker than this one, so it must not
+    /// need the device for what this one has read.
+    fn is_slow(&self, ctx: &Ctx) -> bool {
+        let time = ctx.seats.time(self.ring).unwrap_or_default();
+        self.options.asked.is_some_and(|asked| time.since(asked) > SLOW_RECEIPT)
+    }
+
     fn trusts(&self, hash: Hash, ctx: &Ctx) -> bool {
         let (id, chunks) = (self.id(hash), &ctx.local_chunks);
         let beyond_receipts = ctx.receipt_end(self.ring) + LEASE_MARGIN;
@@ -243,12 +252,11 @@ impl Gathering {
         ctx: &mut Ctx,
         out: &mut Vec<Action>,
     ) -> Result<(), Failure> {
-        let is_slow = matches!(self.options.lease, Some(Lease::Firm(end)) if end + SLOW_RECEIPT < ctx.receipt_end(self.ring));
+        let is_slow = self.is_slow(ctx);
         for (hash, size, reading) in std::mem::take(&mut self.readings) {
             let id = self.id(hash);
             match reading.is_sound() {
                 None => self.readings.push((hash, size, reading)),
-                // The client may have to ask again, and the next gathering must be quicker than this one.
                 Some(true) if is_slow => {
                     _ = ctx.local_chunks.lease(id, ctx.lease_for(self.ring, self.options.owner), out)
                 }
@@ -288,7 +296,7 @@ impl Gathering {
     /// index lists, so that our own lookups of them do not wait for the device.
     fn is_reading_index(&mut self, hash: Hash, ctx: &Ctx, out: &mut Vec<Action>) -> bool {
         let id = self.id(hash);
-        if self.index.is_none() && !ctx.local_chunks.is_recent(&id) {
+        if self.index.is_none() && !ctx.local_chunks.is_recent(&id) && self.walked(hash, ctx).is_none() {
             let mut walk = self.walk.clone();
             self.index = Some(Aside::start(PrefetchClass::Small, out, move |disk| {
                 let (index, visited) = (disk.chunk(&id)?, &mut Visited::default());
@@ -300,6 +308,21 @@ impl Gathering {
             }));
         }
         self.index.as_ref().is_some_and(|index| !index.is_ready())
+    }
+
+    /// The index that has just been read, or that a slow gathering has read before.
+    fn take_index(&mut self, hash: Hash, ctx: &mut Ctx) -> Option<Blob> {
+        let Some(read) = Aside::finish(&mut self.index) else { return self.walked(hash, ctx) };
+        let index = read?;
+        if self.is_slow(ctx) {
+            ctx.walked.keep(self.id(hash), index.clone());
+        }
+        Some(index)
+    }
+
+    /// Only a receipt's walk may use these, since it reads back each index that it does not trust.
+    fn walked(&self, hash: Hash, ctx: &Ctx) -> Option<Blob> {
+        self.options.asked.and_then(|_| ctx.walked.get(&self.id(hash)))
     }
 
     /// Descends into an index chunk, which is new or has been `read`. Returns false if it turned out to be damaged.

@@ -373,6 +373,7 @@ impl Intake {
             asker: Some(upload.user),
             owner: upload.owner(),
             guest: upload.guest(ctx),
+            asked: ctx.seats.time(ring),
         };
         self.requests_begun += 1;
         let request = ReceiptRequest {

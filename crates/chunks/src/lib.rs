@@ -49,6 +49,7 @@ mod shortfall;
 mod supply;
 mod unsaved;
 mod unstored;
+mod walked;
 mod window;
 
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer, Snapshot};

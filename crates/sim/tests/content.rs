@@ -505,10 +505,8 @@ fn slow_members_that_relay_nothing_hardly_slow_an_upload() {
     assert_eq!(sim.check(), Ok(()));
 }
 
-/// The member passes each chunk on just soon enough not to count as slow, so no detour is ever tried.
-// Known issue K45.
+/// The member passes each chunk on sooner than any timeout, and sooner than a full window would.
 #[test]
-#[should_panic(expected = "the upload is still slow")]
 fn an_entry_member_that_is_always_just_in_time_is_gone_round() {
     let mut sim = cluster(Shape::tolerating(2));
     let healthy = save(&mut sim, &noise(0, MANY_CHUNKS));

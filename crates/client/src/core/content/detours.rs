@@ -7,8 +7,8 @@
 //!   times, since one slow hop may hide another.
 //! - If f detours have not doubled the rate, the links themselves are slow. The upload returns to the cheapest
 //!   plan, and tries detours again only if its rate halves.
-//! - Once chunks are prompt, an end that keeps up while the other does not relays again, since it may be the nearest
-//!   member. If chunks are then slow, it stops again.
+//! - Once a chunk is prompt, only the members of its quorum relay, since they have shown that they are enough. That may
+//!   include an end of a slow hop, if the other end did not keep up. If its hop is then slow, it stops again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,6 +31,8 @@ pub(super) type Hop = Vec<ServerId>;
 pub(super) struct ChunkTiming {
     pub began: Instant,
     pub bytes: u64,
+    /// How long it may take on this path, behind the client's other chunks.
+    pub allowed: Duration,
     pub slowest: Hop,
     /// The members of that quorum.
     pub holders: Vec<ServerId>,
@@ -40,8 +42,10 @@ pub(super) struct ChunkTiming {
 #[derive(Default)]
 pub(crate) struct Detours {
     avoided: Vec<Hop>,
-    /// The ends of those hops that relay again. `None` until that has been tried.
-    cleared: Option<Vec<ServerId>>,
+    /// The quorum of the first prompt chunk since a hop was last blamed.
+    quick: Option<Vec<ServerId>>,
+    /// The members that were let relay again, and were at a slow hop again.
+    relapsed: Vec<ServerId>,
     /// The rate before the first detour.
     direct: u64,
     /// The rate that was accepted when the last experiment ended.
@@ -57,15 +61,20 @@ struct Sample {
     busy: Duration,
     busy_until: Instant,
     bytes: u64,
-    /// The bytes of slow chunks, by the hop at which each chunk waited longest.
-    slow: BTreeMap<Hop, u64>,
+    /// The sum of all chunks' times, and that of the slow ones by the hop at which each waited longest.
+    waited: Duration,
+    slow: BTreeMap<Hop, Duration>,
 }
 
 impl Detours {
     pub fn avoids(&self, now: Instant, server: ServerId) -> bool {
-        now < self.judged + MEMORY
-            && self.avoided.iter().flatten().any(|end| *end == server)
-            && !self.cleared.iter().flatten().any(|end| *end == server)
+        if now >= self.judged + MEMORY {
+            return false;
+        }
+        let mut hops = self.avoided.iter().filter(|hop| hop.contains(&server));
+        let Some(quick) = &self.quick else { return hops.next().is_some() };
+        let is_unexplained = |hop: &Hop| hop.iter().all(|end| quick.contains(end));
+        !quick.contains(&server) || self.relapsed.contains(&server) || hops.any(is_unexplained)
     }
 
     pub(super) fn note(&mut self, now: Instant, faults: usize, timing: ChunkTiming) {
@@ -77,26 +86,27 @@ impl Detours {
             return;
         }
         self.sample.add(now, &timing);
-        if self.cleared.is_none() && self.sample.slow.is_empty() {
-            let keeps_up = |end: &ServerId| timing.holders.contains(end);
-            let explained = self.avoided.iter().filter(|hop| !hop.iter().all(keeps_up));
-            self.cleared = Some(explained.flatten().copied().filter(keeps_up).collect());
+        let has_been_slow = !self.avoided.is_empty() || self.usual.is_some();
+        if has_been_slow && self.quick.is_none() && !timing.is_slow(now) {
+            (self.quick, self.judged, self.sample) = (Some(timing.holders), now, Sample::default());
         }
         if self.sample.busy < SAMPLE_TIME {
             return;
         }
-        match (std::mem::take(&mut self.sample).bottleneck(), &mut self.cleared) {
-            (Some(_), Some(cleared)) if !cleared.is_empty() => cleared.clear(),
-            (Some((hop, rate)), _) if self.usual.is_none_or(|usual| rate < usual / 2) => {
-                self.judge(hop, rate, faults)
-            }
-            _ => return,
+        let Some((hop, rate)) = std::mem::take(&mut self.sample).bottleneck() else { return };
+        let is_restored = |end: &&ServerId| !self.avoids(now, **end) && self.avoided.concat().contains(end);
+        if let Some(end) = hop.first().filter(is_restored) {
+            self.relapsed.push(*end);
+        } else if self.usual.is_none_or(|usual| rate < usual / 2) {
+            self.judge(hop, rate, faults);
+        } else {
+            return;
         }
         self.judged = now;
     }
 
     fn judge(&mut self, hop: Hop, rate: u64, faults: usize) {
-        self.cleared = None;
+        self.quick = None;
         if self.avoided.is_empty() {
             self.direct = rate;
         }
@@ -106,8 +116,15 @@ impl Detours {
             self.usual = Some(rate);
         } else {
             self.avoided.clear();
+            self.relapsed.clear();
             self.usual = Some(self.direct);
         }
+    }
+}
+
+impl ChunkTiming {
+    fn is_slow(&self, now: Instant) -> bool {
+        now.since(self.began) >= self.allowed.min(PROMPT)
     }
 }
 
@@ -117,17 +134,20 @@ impl Sample {
         self.busy += now.since(began.max(self.busy_until));
         self.busy_until = now;
         self.bytes += bytes;
-        if now.since(began) >= PROMPT {
-            *self.slow.entry(timing.slowest.clone()).or_default() += bytes;
+        let took = now.since(began);
+        self.waited += took;
+        if timing.is_slow(now) {
+            *self.slow.entry(timing.slowest.clone()).or_default() += took;
         }
     }
 
-    /// The slowest hop, and the sample's rate. `None` unless at least a quarter of the bytes were slow.
+    /// The slowest hop, and the sample's rate. `None` unless slow chunks took at least a quarter of the time. Members go round
+    /// a slow source for most chunks, and the few with which they try it again then take most of an upload's time.
     fn bottleneck(self) -> Option<(Hop, u64)> {
-        if 4 * self.slow.values().sum::<u64>() < self.bytes {
+        if 4 * self.slow.values().sum::<Duration>() < self.waited {
             return None;
         }
-        let (hop, _) = self.slow.into_iter().max_by_key(|(_, bytes)| *bytes)?;
+        let (hop, _) = self.slow.into_iter().max_by_key(|(_, time)| *time)?;
         Some((hop, self.bytes * 1000 / self.busy.as_millis() as u64))
     }
 }
@@ -147,6 +167,7 @@ mod tests {
             let timing = ChunkTiming {
                 began,
                 bytes: 2_000_000 * rates[hops],
+                allowed: PROMPT,
                 slowest: vec![ServerId(hops as u32)],
                 holders: Vec::new(),
             };
@@ -173,7 +194,13 @@ mod tests {
             detours.note(
                 now,
                 1,
-                ChunkTiming { began, bytes: 1 << 20, slowest: vec![liar, ServerId(1)], holders: vec![liar] },
+                ChunkTiming {
+                    began,
+                    bytes: 1 << 20,
+                    allowed: PROMPT,
+                    slowest: vec![liar, ServerId(1)],
+                    holders: vec![liar],
+                },
             );
         }
         assert_eq!(slow_chunks, 2);

@@ -14,15 +14,12 @@ use keel_proof::{Blob, Key, Receipt, ServerId, Time};
 use keel_wire::chunks;
 use keel_wire::reply::{Declined, Reply};
 
-use super::quorum_call::QuorumCall;
+use super::quorum_call::{BYTE_TIME, QuorumCall};
 use super::relays::{RelayPlan, Shape};
 use crate::core::operation::Done;
 use crate::core::session::Session;
 use crate::core::task::{Ctx, Step, Task};
 use crate::{Error, ServerError};
-
-/// The time allowed for each byte to be relayed and synced: 5 MB a second.
-const BYTE_TIME: Duration = Duration::from_nanos(200);
 
 pub(crate) struct GetReceipts {
     quorum_call: QuorumCall,

@@ -59,6 +59,12 @@ impl PushWindow {
             if took <= allowed { carried.clamp(self.width, WIDEST) } else { self.width.min(carried) };
     }
 
+    /// The most bytes that this chunk may have waited behind, with its own.
+    pub(super) fn queued(&self, tag: Tag) -> u32 {
+        let then = self.chunks.get(&tag).map_or(0, |sent| sent.queued);
+        then.max(self.under_way).try_into().unwrap_or(u32::MAX)
+    }
+
     /// Forgets the chunk of a task that has ended.
     pub fn end(&mut self, tag: Tag) {
         self.under_way -= self.chunks.remove(&tag).map_or(0, |sent| sent.bytes);

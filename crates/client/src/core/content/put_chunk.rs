@@ -16,7 +16,7 @@ use keel_wire::chunks;
 use keel_wire::reply::{Declined, Reply};
 
 use super::detours::ChunkTiming;
-use super::quorum_call::QuorumCall;
+use super::quorum_call::{BYTE_TIME, QuorumCall};
 use super::relays::Shape;
 use crate::Error;
 use crate::core::operation::{Done, Stored};
@@ -155,11 +155,22 @@ impl PutChunk {
         }
         let now = ctx.now.instant;
         let reached = |server| self.holders.get(&server).unwrap_or(&now).since(self.began);
+        let queued = ctx
+            .cluster_view
+            .ring(committee.ring)
+            .push_window
+            .queued(ctx.tag)
+            .max(self.chunk.bytes.len() as u32);
+        let allowed = 3 * relay_plan.quorum_time + BYTE_TIME * queued + ctx.cluster_view.save_slack.allowed();
         let detours = ctx.cluster_view.detours.entry(committee.ring).or_default();
         let slowest = relay_plan.slow_hop(committee.faults(), reached, |server| detours.avoids(now, server));
         let bytes = self.chunk.bytes.len() as u64;
         let holders = self.holders.keys().copied().collect();
-        detours.note(now, committee.faults(), ChunkTiming { began: self.began, bytes, slowest, holders });
+        detours.note(
+            now,
+            committee.faults(),
+            ChunkTiming { began: self.began, bytes, allowed, slowest, holders },
+        );
     }
 
     /// Whether too many members are down or behind for this round to reach a quorum.

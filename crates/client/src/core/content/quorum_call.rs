@@ -20,6 +20,9 @@ use crate::{Error, ServerError};
 /// How long a member that delayed an upload is not used as a relay.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(20);
 
+/// The time allowed for each byte to be relayed and synced: 5 MB a second.
+pub(super) const BYTE_TIME: Duration = Duration::from_nanos(200);
+
 const FIRST_PAUSE: Duration = Duration::from_millis(400);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 

@@ -60,7 +60,53 @@ impl RelayPlan {
         let mut replies: Vec<_> =
             reached.iter().map(|(member, at)| *at + delay(member.site, client)).collect();
         replies.sort_unstable();
-        Self { entry: entry.server, relays, quorum_time: replies[committee.quorum() - 1] }
+        let mut plan = Self { entry: entry.server, relays, quorum_time: replies[committee.quorum() - 1] };
+        let chain = Vec::from_iter(reached.iter().map(|(it, _)| *it).filter(|it| fit(it.server)));
+        if matches!(shape, Shape::Chain) && chain.len() == committee.quorum() {
+            plan.shorten(chain, client, delay);
+        }
+        plan
+    }
+
+    /// If every member of the chain is needed, the greedy order may leave the worst hop for the end. So members change
+    /// places for as long as that saves time.
+    fn shorten(
+        &mut self,
+        mut chain: Vec<&Member>,
+        client: SiteId,
+        delay: impl Fn(SiteId, SiteId) -> Duration,
+    ) {
+        let time = |chain: &[&Member]| {
+            let mut at = Duration::ZERO;
+            let mut last_reply = Duration::ZERO;
+            for hop in chain.windows(2) {
+                let back = delay(hop[1].site, client);
+                let takes = delay(hop[0].site, hop[1].site);
+                // The member asks its source only once the client has told it to.
+                at = at.max(back + takes) + takes;
+                last_reply = last_reply.max(at + back);
+            }
+            last_reply
+        };
+        let length = chain.len();
+        loop {
+            let pairs = (1..length).flat_map(|first| (first..length).map(move |second| (first, second)));
+            let best = pairs.min_by_key(|&(first, second)| {
+                let mut changed = chain.clone();
+                changed.swap(first, second);
+                time(&changed)
+            });
+            let Some((first, second)) = best.filter(|(first, second)| first != second) else { return };
+            let (one, other) = (chain[first].server, chain[second].server);
+            chain.swap(first, second);
+            for end in self.relays.iter_mut().flat_map(|relay| [&mut relay.from, &mut relay.to]) {
+                if *end == one {
+                    *end = other;
+                } else if *end == other {
+                    *end = one;
+                }
+            }
+        }
     }
 
     /// The member from which `server` gets the chunks. `None` for the entry.
