@@ -120,6 +120,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [One refill](one-refill.md): fetching a member's content from all the others
 - [Content folders, and a cache that lasts](content-folders.md): an unmounted disk is not an empty one
 - [Remembering that content is whole](remembering-whole-content.md): a mark at each checkpoint, and a check of the blocks since
+- [Lost bytes](lost-bytes.md): what all servers deny holds up no drain, recovery or collection
 - [Replaying from disk](replaying-from-disk.md): an hour of final blocks, and one copy for an empty member
 - [Catching up with a busy ring](catching-up-with-a-busy-ring.md): ranges of blocks, oldest first, each with a certificate
 - [Repeated chunks](repeated-chunks.md): a megabyte that describes gigabytes

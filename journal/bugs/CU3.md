@@ -1,6 +1,6 @@
-# CU3: one lost file keeps a project's erased versions
+# CU3: one lost file kept a project's erased versions
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -8,13 +8,12 @@ A model removed the packs of one 8 MB file from all four members, and then erase
 
 ## Cause
 
-This comes from reading the code. A version whose index is lost cannot be walked, so nothing says which chunks are its own. The sweep then leaves out the whole project (`Pass::unwalked`), lest it discard chunks that could be used again once the index is restored.
+A version whose index is lost cannot be walked, so nothing says which chunks are its own. The sweep then left out the whole project.
 
-## Why it is not fixed
+## Fix
 
-Sweeping all the same would turn a loss that a backup can mend into a larger one. Chunks are shared within a project, so even an erased version's own chunks may be the lost file's too.
-A fix must choose between the two promises. Erasing the lost version should let the sweep go on, but nobody has tried that.
+Once every server has denied the index, the sweep takes the chunks of expired and erased versions by name. See [lost bytes](../lost-bytes.md).
 
 ## Tests
 
-`audit/bugs/CU3.sh` is expected to fail.
+`lost_bytes::dropped_versions_go_beside_a_lost_index_and_its_own_chunks_stay`, in the simulator.

@@ -1,6 +1,6 @@
-# FR23: `recover` fails for a loss of bytes that its plan announced
+# FR23: `recover` failed for a loss of bytes that its plan announced
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -12,12 +12,12 @@ Missing content is forgiven only if the new epoch is provisional. A plan that wa
 
 ## Fix
 
-None was built. The chain does not record that warning, so a rerun cannot know of it. OP43a's fix stays, since exit code 0 for content that is missing unannounced was worse.
+A plan's warning excuses its ring. A rerun has no plan, so it excuses a ring in which f+1 survivors lack content too. See [lost bytes](../lost-bytes.md).
 
 ## Cost
 
-None.
+If a first run failed for a loss that its plan had not announced, and the survivors lack those bytes too, a rerun counts them and exits with 0.
 
 ## Tests
 
-`audit/bugs/FR23.sh`.
+`lost_bytes::a_recovery_passes_over_bytes_that_were_lost_before_it_and_so_does_a_rerun`, in the simulator.

@@ -16,7 +16,7 @@ It forgives a ring only if the recovery that it waits for, or a later one, said 
 
 ## Cost
 
-A ring that has lost some version's bytes for good makes each later `recover` of it fail at the end, as it does a drain (OP31). The ring saves meanwhile.
+It caused [FR23](FR23.md).
 
 ## Tests
 

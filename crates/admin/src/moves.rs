@@ -104,7 +104,7 @@ impl Survey {
             (Activity::CatchingUp, _) => Stage::CatchingUp,
             (Activity::Fenced, _) => Stage::Fenced,
             (_, None) => copy.map_or(Stage::Checking, Stage::Copying),
-            (_, Some(counted)) if counted.lacking > 0 => Stage::Lacking(counted.lacking),
+            (_, Some(counted)) if counted.awaited() > 0 => Stage::Lacking(counted.lacking),
             (Activity::AwaitingEpoch, _) => Stage::AwaitingEpoch,
             (_, Some(counted)) if counted.epoch < surveyed.epoch_chain.unchanged_since(seat.epoch) => {
                 Stage::Checking

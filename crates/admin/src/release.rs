@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keel_proof::{Epoch, ServerId};
+use keel_wire::admin::Inventory;
 
 use crate::moves::{POLL, STALL_PATIENCE};
 use crate::searches::{SEARCH_PATIENCE, Searches};
@@ -25,6 +26,8 @@ pub enum LastCopies {
     SetAside,
     /// A recovery has gone on without the server, which has yet to set aside what that dropped.
     NotSetAside,
+    /// One of its rings has lost some bytes, and the server may have older versions of those files (rule F10).
+    Older,
     /// The server does not answer, so it may have set saves aside.
     Unknown,
 }
@@ -42,12 +45,32 @@ impl RingSurvey {
         has_left && self.epoch_chain.needs_copy_of(server, claim)
     }
 
+    /// Rule M7: a leaver has denied the bytes that are lost, so its copy is not needed for those.
     fn has_content_before(&self, member: ServerId) -> Option<Epoch> {
-        self.seats.get(&member)?.inventory?.has_content_before()
+        let inventory = self.seats.get(&member)?.inventory?;
+        Inventory { lacking: inventory.awaited(), ..inventory }.has_content_before()
+    }
+
+    /// How many versions have lost their bytes, by this member's word.
+    pub(crate) fn lost_by(&self, member: ServerId) -> u64 {
+        self.seats.get(&member).and_then(|seat| seat.inventory).map_or(0, |inventory| inventory.lost())
+    }
+
+    /// How many versions have lost their bytes, by the word of f+1 members.
+    pub fn lost_versions(&self) -> u64 {
+        let mut counts = Vec::from_iter(self.committee().servers().map(|member| self.lost_by(member)));
+        counts.sort_unstable();
+        counts.into_iter().nth_back(self.committee().faults()).unwrap_or(0)
     }
 }
 
 impl Survey {
+    /// Whether a ring in which this server has had a seat has lost some bytes.
+    fn has_lost_bytes_of(&self, server: ServerId) -> bool {
+        let mut rings = self.rings.values();
+        rings.any(|ring| ring.epoch_chain.last_epoch_with(server).is_some() && ring.lost_versions() > 0)
+    }
+
     fn lacking_members(&self, surveyed: &RingSurvey) -> impl Iterator<Item = Progress> {
         let (ring, bytes) = (surveyed.committee().ring, surveyed.bytes());
         let progress = move |server| Progress { ring, server, stage: self.stage(ring, server, None), bytes };
@@ -123,7 +146,9 @@ impl<T: Transport> Operator<T> {
         let holdings = self.holdings(leavers).await;
         let judge = |server: &ServerId| match holdings.get(server) {
             _ if has_yet_to_leave(&survey, *server) => Some(LastCopies::NotSetAside),
-            Some((held, _)) => (held.set_aside > 0).then_some(LastCopies::SetAside),
+            Some((held, _)) if held.set_aside > 0 => Some(LastCopies::SetAside),
+            Some(_) if survey.has_lost_bytes_of(*server) => Some(LastCopies::Older),
+            Some(_) => None,
             None => Some(LastCopies::Unknown),
         };
         leavers.iter().filter_map(|server| Some((*server, judge(server)?))).collect()

@@ -455,6 +455,10 @@ impl Judge<'_> {
         let (directory, committee) = (self.operator.directory(), surveyed.committee());
         let (ring, guests) =
             (committee.ring, surveyed.seats.keys().filter(|server| committee.member(**server).is_err()));
+        if let lost @ 1.. = surveyed.lost_versions() {
+            let text = format!("no server has the bytes of {lost} versions; save them again, or erase them");
+            self.find(Severity::Degraded, true, Some(ring), text);
+        }
         for server in committee.servers().chain(guests.copied()) {
             let (name, is_member) = (directory.server_name(server), committee.member(server).is_ok());
             let stage = self.survey.stage(ring, server, self.holdings.get(&server).map(|(held, _)| held));

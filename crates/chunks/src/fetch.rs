@@ -65,8 +65,8 @@ pub struct Fetcher {
 #[derive(Clone)]
 pub enum Fetched {
     From(ServerId, Blob),
-    /// These sources never answered. The others lack the chunk.
-    Unanswered(Vec<ServerId>),
+    /// These sources lack the chunk. The others never answered.
+    Denied(Vec<ServerId>),
 }
 
 /// A chunk that is being fetched.
@@ -508,9 +508,7 @@ impl Fetcher {
         out.extend(broken.into_iter().map(|to| transfer(to, want.ring, chunk, Transfer::Lack)));
         want.failures += 1;
         if want.failures == ROUNDS * want.sources.len() {
-            let unanswered =
-                want.sources.iter().copied().filter(|server| !want.deniers.contains(server)).collect();
-            self.end(chunk, |_| Fetched::Unanswered(unanswered));
+            self.end(chunk, |want| Fetched::Denied(want.deniers.clone()));
         } else {
             let at =
                 if want.failures.is_multiple_of(want.sources.len()) { now + BETWEEN_ROUNDS } else { now };

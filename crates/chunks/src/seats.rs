@@ -164,6 +164,15 @@ impl Seats {
         Holders { members, former: former.map(|server| (server.id, round_trip(server.site))).collect() }
     }
 
+    /// Rule M7: whether these are all the other servers that may have the ring's content.
+    pub fn are_all_holders(&self, servers: &[ServerId], epoch_chain: &EpochChain) -> bool {
+        let is_gone = |server: &ServerId| {
+            self.directory.departed.contains_key(server) && !self.directory.servers.contains_key(server)
+        };
+        let mut seated = epoch_chain.committees().iter().flat_map(|committee| committee.servers());
+        seated.all(|server| server == self.me || servers.contains(&server) || is_gone(&server))
+    }
+
     /// The former members that are still in the cluster, the latest to leave first. However long ago one left, it may
     /// be keeping chunks that no member has (rule M3).
     pub fn leavers(&self, ring: RingId) -> Vec<(ServerId, Duration)> {

@@ -161,9 +161,20 @@ pub struct Inventory {
     pub lacking: u64,
     /// Whether the member's disk was too full for some of those chunks.
     pub lacks_room: bool,
+    /// Whether every primary that has had a seat in the ring, and has not been removed, has denied each of them (rule M7).
+    pub are_lost: bool,
 }
 
 impl Inventory {
+    /// The versions whose bytes may yet come from some server.
+    pub fn awaited(&self) -> u64 {
+        if self.are_lost { 0 } else { self.lacking }
+    }
+
+    pub fn lost(&self) -> u64 {
+        self.lacking - self.awaited()
+    }
+
     /// The epoch before which the member vouches for all content, as rule M3 asks.
     pub fn has_content_before(&self) -> Option<Epoch> {
         (self.lacking == 0).then_some(self.read_back.min(self.epoch))

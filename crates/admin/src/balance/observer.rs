@@ -128,7 +128,7 @@ impl RingSurvey {
         let unchanged_since = self.epoch_chain.unchanged_since(committee.epoch);
         let voters = committee.servers().filter(|member| self.is(*member, Activity::Voting));
         let counts = voters.filter_map(|member| self.seats[&member].inventory);
-        let whole = counts.filter(|count| count.lacking == 0 && count.epoch >= unchanged_since);
+        let whole = counts.filter(|count| count.awaited() == 0 && count.epoch >= unchanged_since);
         let sizes = Vec::from_iter(whole.map(|count| count.bytes));
         (sizes.len() >= committee.quorum() && self.has_certified()).then(|| median(sizes))?
     }

@@ -91,7 +91,8 @@ impl<T: Transport> Operator<T> {
             self.reconcile(authority, &[]).await?;
         }
         let may_lose_saves = plans.iter().any(|plan| plan.witnesses() == 0);
-        let lacking = self.await_content(authority, &joiners.0, |_| may_lose_saves, progress).await?;
+        let is_excused = |ring| may_lose_saves || joiners.warned.contains(&ring);
+        let lacking = self.await_content(authority, &joiners.goals, is_excused, progress).await?;
         for recovered in results.iter_mut().flatten() {
             recovered.lacking = lacking.get(&recovered.ring).copied().unwrap_or(0);
         }
@@ -135,7 +136,8 @@ impl<T: Transport> Operator<T> {
             return Ok(results);
         }
         let quorums = Vec::from_iter(goals.iter().map(|goal| Goal { joiners: Vec::new(), ..goal.clone() }));
-        joiners.0.extend(goals);
+        joiners.goals.extend(goals);
+        joiners.warned.extend(plans.iter().filter(|it| it.bytes() == Bytes::Unproven).map(|it| it.next.ring));
         let is_provisional = results.iter().flatten().any(|recovered| recovered.is_provisional);
         match self.drive_to_goals(authority, &quorums, |_| {}).await {
             // The catalog takes no announcement of a ring that it has lost. The reconciliation restores and announces it.

@@ -4,7 +4,8 @@
 //! A *pass* is a mark and sweep. It lists the kept chunks in the index's order, walks all the ring's versions, marks
 //! their chunks as needed, and [refills](crate::refill) those that are missing. It then sweeps
 //! the disk and discards the unmarked chunks, even if some chunks are missing, or a full disk could never be emptied.
-//! Only a project with a missing index chunk is left out, since that index may list any of its chunks. So are the
+//! Only a project with a missing index chunk is left out, since that index may list any of its chunks. If no server has the
+//! index, the chunks of that project's dropped versions go all the same, by name. The sweep also leaves out the
 //! versions that have expired (`expiries`), until this server has every file's latest bytes (`wholeness`, `fallbacks`).
 //! The store's background thread makes all its reads.
 //!
@@ -280,7 +281,7 @@ impl Reconciler {
         let can_vouch = epoch_chain
             .committee_at(found.epoch)
             .is_some_and(|it| it.ring == ring && it.member(ctx.seats.me).is_ok());
-        if can_vouch && found.lacking == 0 && epoch_chain.has_departure(found.read_back, found.epoch) {
+        if can_vouch && found.awaited() == 0 && epoch_chain.has_departure(found.read_back, found.epoch) {
             scrub.ask_to_read_back(ring, found.epoch, &epoch_chain.committee().range);
         }
         self.unsynced.insert(ring, (ctx.local_chunks.sync(out), (found, height)));
@@ -499,7 +500,7 @@ impl Reconciler {
         scrub: &mut Scrub,
         out: &mut Vec<Action>,
     ) {
-        let mut found = pass.found;
+        let mut found = Inventory { are_lost: pass.lacks_only_lost_bytes(), ..pass.found };
         // A read-back that has ended meanwhile counts only if it dropped nothing behind the walk.
         let read_back = scrub.read_back(&snapshot.epoch_chain);
         if self.marks.losses() == pass.losses {

@@ -12,7 +12,7 @@ use keel_proof::{Block, Hash, Key, KeyRange, Op, ProjectId, Request, RingId, Tim
 use keel_wire::admin::{Copying, Inventory};
 
 use super::expiries::Expiries;
-use super::fallbacks::{Findings, Spared, Stage};
+use super::fallbacks::{Findings, Spared, Stage, Unswept};
 use super::marks::Tally;
 use super::needed::Needed;
 use super::wholeness::{Horizon, Lack};
@@ -39,6 +39,9 @@ const MOST_EARNED: usize = 256 * STEPS;
 /// If more moved contents than this wait to be marked, the pass skips its sweep and is tried again.
 const MOST_MOVED: usize = 256 * 1024;
 
+/// A pass takes about this many dropped chunks out of the projects that it cannot sweep. The rest wait for the next.
+const MOST_DROPPED: usize = 64 * 1024;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     CheckAndCollect,
@@ -60,6 +63,10 @@ pub struct Pass {
     pub in_doubt: bool,
     /// The projects with a version that could not be walked to its end. The sweep leaves them out.
     pub unwalked: BTreeSet<ProjectId>,
+    /// Whether something that is missing, here or in a neighbour, is not known to be lost (rule M7).
+    may_come: bool,
+    /// The chunks of those projects' expired and erased versions, which the sweep takes all the same.
+    dropped: BTreeSet<ChunkId>,
     /// The ring's total of released bytes when the pass began.
     pub released: u64,
     next_tick: Instant,
@@ -142,6 +149,8 @@ impl Pass {
             walks,
             in_doubt: false,
             unwalked: BTreeSet::new(),
+            may_come: false,
+            dropped: BTreeSet::new(),
             released: ctx.seats.get(ring)?.state.released_bytes().unwrap_or_default(),
             next_tick: Instant::default(),
             earned: 0,
@@ -212,6 +221,12 @@ impl Pass {
         Tally { versions: self.versions, bytes: self.found.bytes }
     }
 
+    /// Rule M7: whether something is missing, and no server has any of it.
+    pub fn lacks_only_lost_bytes(&self) -> bool {
+        let lacks_any = self.found.lacking > 0 || !self.unwalked.is_empty();
+        lacks_any && !self.may_come && !self.in_doubt
+    }
+
     /// Whether the pass is still walking the ring's own versions.
     pub fn is_counting(&self) -> bool {
         self.walks.front().is_some_and(|(ring, _)| *ring == self.ring)
@@ -264,6 +279,7 @@ impl Pass {
     /// Notes that some content of this ring, or of a neighbour, is missing.
     pub fn note(&mut self, ring: RingId, gap: Gap) {
         self.unwalked.extend(gap.unwalked);
+        self.may_come = true;
         if ring == self.ring {
             self.found.lacking += 1;
             self.found.lacks_room |= gap.lacks_room;
@@ -302,10 +318,14 @@ impl Pass {
                 let seats = Vec::from_iter(
                     ctx.seats.rings().filter(|_| stage.is_some()).filter_map(|it| ctx.seats.get(it).cloned()),
                 );
+                let unswept = Unswept {
+                    projects: self.unwalked.clone(),
+                    takes_dropped: self.lacks_only_lost_bytes() && self.dropped.len() < MOST_DROPPED,
+                };
                 Aside::start(class, out, move |disk| match stage {
                     // A member that has no fallback needs no step for them.
                     Some((stage, horizon)) if !stage.is_idle(disk) => {
-                        Read::Fallbacks(stage.read(disk, ring, &seats, &horizon))
+                        Read::Fallbacks(stage.read(disk, ring, &seats, &horizon, &unswept))
                     }
                     _ => Read::Swept(disk.kept_after(swept_to, STEPS)),
                 })
@@ -332,7 +352,8 @@ impl Pass {
                 self.listed_bytes += page.len() * Listing::BYTES_PER_CHUNK;
             }
             Some(Read::Piece(piece)) => self.on_piece(piece),
-            Some(Read::Fallbacks(Some(Findings { writes, needed, spared, lack, next }))) => {
+            Some(Read::Fallbacks(Some(Findings { writes, needed, dropped, spared, lack, next }))) => {
+                self.dropped.extend(dropped);
                 out.extend(writes.into_iter().map(Action::Write));
                 needed.iter().for_each(|chunk| self.needed.insert(chunk));
                 self.spared.add(spared);
@@ -383,8 +404,9 @@ impl Pass {
 
     /// Marks the chunks that the refill has come across, and notes what it has left undone.
     fn mark(&mut self, now: Instant, out: &mut Vec<Action>) {
-        let Report { present, missed, bytes, lacking, lacks_room, unwalked, has_malformed } =
+        let Report { present, missed, bytes, lacking, lacks_room, may_come, unwalked, has_malformed } =
             std::mem::take(&mut self.refill.report);
+        self.may_come |= may_come || lacks_room;
         present.iter().chain(&missed).for_each(|chunk| self.needed.insert(chunk));
         self.unwalked.extend(unwalked);
         // Other versions may have skipped subtrees that the malformed one was expected to mark.
@@ -403,6 +425,11 @@ impl Pass {
         }
     }
 
+    fn may_need(&self, chunk: &ChunkId) -> bool {
+        let is_dropped = !self.may_come && self.dropped.contains(chunk);
+        self.needed.contains(chunk) || self.unwalked.contains(&chunk.project) && !is_dropped
+    }
+
     /// Discards those of the next chunks on the disk that are unmarked and no longer leased.
     fn sweep(&mut self, page: &Page, snapshot: &Snapshot, ctx: &mut Ctx, out: &mut Vec<Action>) {
         let range = &snapshot.epoch_chain.committee().range;
@@ -412,8 +439,7 @@ impl Pass {
         let ours = page
             .iter()
             .filter(|(chunk, kept)| ctx.seats.collector(chunk.project) == Some(self.ring) && kept.size > 0);
-        let may_be_needed = |chunk| self.needed.contains(chunk) || self.unwalked.contains(&chunk.project);
-        for (chunk, kept) in ours.filter(|(chunk, _)| !may_be_needed(chunk)) {
+        for (chunk, kept) in Vec::from_iter(ours.filter(|(chunk, _)| !self.may_need(chunk))) {
             if kept.lease == Some(Kept::LOST_LEASE) {
                 // The lost lease may have been a receipt's, and an upload's lease can be ended early (rule X4).
                 let leases = [Lease::Firm(ctx.receipt_end(self.ring)), ctx.upload_lease(self.ring)];

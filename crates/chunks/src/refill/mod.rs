@@ -78,6 +78,8 @@ pub struct Report {
     /// How many contents are left without some chunk.
     pub lacking: u64,
     pub lacks_room: bool,
+    /// Whether some server that may have one of those chunks has not denied it (rule M7).
+    pub may_come: bool,
     /// The projects with an index chunk that could not be had. Any chunk of theirs may be needed.
     pub unwalked: BTreeSet<ProjectId>,
     pub has_malformed: bool,
@@ -137,10 +139,11 @@ impl Refill {
                     self.delivered.insert(source, now);
                     self.on_arrival(now, chunk, bytes, ctx, out);
                 }
-                Fetched::Unanswered(mut members) => {
+                Fetched::Denied(deniers) => {
+                    self.report.may_come |= !ctx.seats.are_all_holders(&deniers, epoch_chain);
                     // A former member need not be up.
-                    members.retain(|server| epoch_chain.committee().member(*server).is_ok());
-                    self.on_failure(now, chunk, &members);
+                    let others = epoch_chain.committee().servers().filter(|server| *server != ctx.seats.me);
+                    self.on_failure(now, chunk, &Vec::from_iter(others.filter(|it| !deniers.contains(it))));
                 }
             }
         }

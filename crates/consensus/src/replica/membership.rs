@@ -191,7 +191,7 @@ impl Replica {
     pub fn on_counted(&mut self, count: Count) {
         (self.membership.inventory, self.membership.has_content) = match count {
             Count::Found(found, height) => {
-                (Some(self.membership.with_later_saves((found, height))), found.lacking == 0)
+                (Some(self.membership.with_later_saves((found, height))), found.awaited() == 0)
             }
             Count::Withdrawn { has_content } => (None, has_content),
             Count::Shortfall(shortfall) => return self.membership.shortfall = shortfall,
@@ -213,7 +213,7 @@ impl Replica {
         else {
             return;
         };
-        let has_content = inventory.lacking == 0 || self.membership.failed_searches >= SEARCHES;
+        let has_content = inventory.awaited() == 0 || self.membership.failed_searches >= SEARCHES;
         let newest = self.certified_time();
         let recent = newest.since(self.blocks.last().header.time) <= JOINER_LAG
             && ctx.now.time.since(newest) <= JOINER_LAG + STAMP_ERROR;

@@ -206,7 +206,7 @@ impl Replica {
             (Handicap::DiskExhausted, disk.is_exhausted()),
             (Handicap::DiskStalled, disk.is_stalled()),
             (Handicap::DiskNearlyFull, disk.nearly_full()),
-            (Handicap::ContentLacking, membership.inventory.is_some_and(|found| found.lacking > 0)),
+            (Handicap::ContentLacking, membership.inventory.is_some_and(|found| found.awaited() > 0)),
             (Handicap::ContentUnchecked, !membership.has_content),
             (Handicap::CutOff, self.others().next().is_some() && self.others().all(is_lost)),
         ];

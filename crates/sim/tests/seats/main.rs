@@ -12,6 +12,7 @@ mod full_disks;
 mod lapses;
 mod leavers;
 mod long_absences;
+mod lost_bytes;
 mod lost_moves;
 mod lost_votes;
 mod marks;

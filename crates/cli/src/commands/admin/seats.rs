@@ -102,6 +102,10 @@ pub async fn warn_of_last_copies(admin_ctx: &AdminCtx, leavers: &[ServerId]) -> 
                 "{name} may have the last copies of saves that a recovery dropped. If its disk is left, keep it: the \
                  server sets them aside only while it runs, and is not removed."
             ),
+            LastCopies::Older => say!(
+                "{name} may have the last older versions of files whose bytes are lost. Export them with \
+                 `keel admin salvage --older` before you wipe its disk."
+            ),
             LastCopies::Unknown => {
                 say!("{name} does not answer. If its disk is left, keep whatever is in its data/set-aside.")
             }

@@ -1,0 +1,93 @@
+//! Rule M7: bytes that every server has denied hold up neither the operator nor the collector.
+
+use keel_admin::{Error, LastCopies};
+use keel_proof::content::{ChunkId, split};
+use keel_proof::{Blob, Condition, Hash, Op, ServerId, Setting, VersionNumber};
+use keel_sim::{Ask, Node, Sim, key};
+use keel_wire::Message;
+
+use crate::{JOB, RING, cluster, replace, saved, secs, servers};
+
+fn save_as(sim: &mut Sim, path: &str, size: usize) -> Blob {
+    let bytes: Blob = sim.rng.bytes(size).into();
+    let call = sim.ask(0, Ask::Save(sim.file(path), bytes.clone(), Condition::Always));
+    saved(sim, call);
+    bytes
+}
+
+fn administer(sim: &mut Sim, path: &str, op: Op) {
+    let outcome = sim.call(0, Ask::Administer(sim.file(path), op)).outcome();
+    assert!(outcome.is_some_and(|it| it.is_applied()), "{outcome:?}");
+}
+
+/// Saves a file, whose index these members then lose. Returns its other chunks.
+fn lose_an_index(sim: &mut Sim, losers: &[ServerId]) -> Vec<Hash> {
+    let (content, chunks) = split(save_as(sim, "lost", 5_000_000));
+    sim.run_for(secs(5));
+    for server in losers {
+        sim.drop_chunk(*server, ChunkId { project: sim.projects[0], hash: content.root });
+    }
+    Vec::from_iter(chunks.iter().map(|chunk| chunk.hash).filter(|hash| *hash != content.root))
+}
+
+fn release(sim: &mut Sim, leaver: ServerId) -> Result<Vec<(ServerId, LastCopies)>, Error> {
+    let job = sim.operate(async move |operator| {
+        operator.await_release(&[leaver], secs(200), || {}).await?;
+        Ok(operator.last_copies(&[leaver]).await)
+    });
+    sim.finish(&job, 3 * JOB).expect("the job ends")
+}
+
+#[test]
+fn a_drain_passes_over_lost_bytes_only_while_the_leaver_denies_them() {
+    let (mut sim, leaver) = (cluster(1, [0]), ServerId(0));
+    lose_an_index(&mut sim, &servers(0..4));
+    replace(&mut sim, vec![leaver]);
+    assert_eq!(release(&mut sim, leaver).unwrap(), [(leaver, LastCopies::Older)]);
+
+    sim.lose(move |from, _, message| from == Node::Server(leaver) && matches!(message, Message::Chunks(_)));
+    sim.run_for(secs(60));
+    assert!(matches!(release(&mut sim, leaver), Err(Error::StillNeeded { .. })));
+}
+
+#[test]
+fn dropped_versions_go_beside_a_lost_index_and_its_own_chunks_stay() {
+    let mut sim = cluster(1, []);
+    let project = sim.projects[0];
+    let orphans = lose_an_index(&mut sim, &servers(0..4));
+    let erased = [100, 3_000_000].map(|size| save_as(&mut sim, "secret", size));
+    let expired = save_as(&mut sim, "secret", 2_000_000);
+    let kept = save_as(&mut sim, "secret", 100);
+    for number in [1, 2] {
+        administer(&mut sim, "secret", Op::Erase(VersionNumber(number)));
+    }
+    administer(&mut sim, "", Op::Configure(vec![Setting::KeepVersions(Some(0))]));
+    sim.run_for(secs(10));
+    for server in servers(0..4) {
+        sim.kill(server);
+        sim.start(server);
+        sim.run_for(secs(5));
+    }
+    let dropped = Vec::from_iter(erased.iter().chain([&expired]).flat_map(|bytes| split(bytes.clone()).1));
+    let keeps_any = |sim: &Sim, server| dropped.iter().any(|chunk| sim.holds(server, project, chunk.hash));
+    assert!(sim.run_until(secs(500), |sim| !servers(0..4).into_iter().any(|server| keeps_any(sim, server))));
+    for server in servers(0..4) {
+        assert!(orphans.iter().all(|hash| sim.holds(server, project, *hash)));
+        assert!(sim.holds(server, project, Hash::of_bytes(&kept)));
+    }
+}
+
+#[test]
+fn a_recovery_passes_over_bytes_that_were_lost_before_it_and_so_does_a_rerun() {
+    let mut sim = cluster(1, 0..2);
+    lose_an_index(&mut sim, &servers(0..4));
+    sim.run_for(secs(60));
+    servers(0..2).into_iter().for_each(|server| sim.kill(server));
+    let job = sim.operate(async |operator| {
+        let (keys, lost) = (vec![key("administrator", 0)], servers(0..2));
+        let recovered = keel_sim::recover(&operator, &lost).await?;
+        assert!(recovered.iter().any(|it| it.ring == RING && it.lacking == 1 && !it.is_provisional));
+        operator.finish_recoveries(&keys, Default::default(), |_| true, &lost, |_| {}).await
+    });
+    assert_eq!(sim.finish(&job, 8 * JOB).expect("the job ends").unwrap(), [(RING, 1)].into());
+}

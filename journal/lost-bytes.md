@@ -1,0 +1,41 @@
+# Lost bytes
+
+**Decided:** bytes are lost while every server that may have them denies them. A member finds that in each pass, and nothing records it.
+**Status:** holds. **Code:** `are_all_holders` in `chunks/src/seats.rs`, `chunks/src/reconcile/fallbacks.rs`, `admin/src/release.rs`, and rule M7.
+
+## The problem
+
+A member knew only that it lacked something. So one version that a restore had left without bytes stopped every drain of its ring ([OP31](bugs/OP31.md)), failed every later recovery ([FR23](bugs/FR23.md)),
+and kept its project's erased versions on the disks ([CU3](bugs/CU3.md)). No member of that ring counted for `ok-to-stop` either.
+
+## Options
+
+| option | verdict |
+|---|---|
+| The ring certifies the loss, on the word of f+1 members | It was the plan. But each member needs the denials of all before it may give its word, and then it has no need of the others'. A record also goes stale: saving the file again brings back the very same chunks, and a leaver may then have the only copy. |
+| Members remember a loss, and tell joiners | It would survive the death of a server that had denied the bytes. It goes stale in the same way. |
+| A denial by the leaver alone | Enough for a drain, and not for the collector. Two rules. |
+| **Denials by all, found anew in each pass** | Chosen. A liar can only keep bytes from counting as lost, by silence, which is how things were. |
+
+**The leaver keeps its copy.** We first had the members' heartbeats pass over lost bytes too. But joiners get no fallbacks, so draining the old members would have deleted the last older versions of those files.
+Now only the operator's commands pass over them, and they say to salvage the disk first, as they do for saves that were set aside.
+
+**A recovery** has silent servers, so nothing counts as lost in it. Its plan warns unless f+1 survivors have all content, and that warning now excuses the ring. A rerun has no plan, and looks whether f+1 survivors lack content.
+
+## Collecting beside a lost index
+
+| option | verdict |
+|---|---|
+| Sweep the project once the index is lost | The least code. But if one disk is missing at every member, as after a bad change of their mounts, that would turn an outage into a loss. |
+| Spare what was unmarked when the loss was found | It races with the erasures, and needs a durable list. |
+| **Discard only the chunks that a dropped version names** | Chosen. Expired versions had notes already (rule F10). Erased ones now get one too, without their labels. |
+
+A note stays for ten minutes in such a project, since a receipt's lease may hold its chunks for five.
+
+## What is left
+
+- A dropped version may share chunks with the lost one, and those go. If the index then comes back without them, that file is still lost.
+- Abandoned uploads and staged files of that project stay until the loss ends.
+- While any former member is silent and not removed, nothing counts as lost.
+- A ring with lost bytes has no mark, and makes a full pass after each rest of 30 s. The next step is to keep the lost chunks' ids with the mark, and ask only for those.
+- A leaver of such a ring keeps its copy until the lost version has expired or been erased.
