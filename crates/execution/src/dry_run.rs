@@ -27,9 +27,14 @@ impl Rules {
                 | Op::Publish(_)
                 | Op::ClearName(_)
         );
+        // These never read what they have written.
+        let changes = match request.op.plain() {
+            Op::Save { .. } | Op::Delete { .. } | Op::Move(_) | Op::DeleteFiles(_) => state.rehearse(),
+            _ => state.change(),
+        };
         if is_cheap
             && let Ok(key) = self.readmit(entry, request.expires)
-            && let Ok(mut execution) = Execution::begin(self, parent, state, View(0), parent.time)
+            && let Ok(mut execution) = Execution::resume(self, parent, changes, View(0), parent.time)
         {
             _ = execution.apply(key, entry);
         }

@@ -25,6 +25,9 @@ const COLD_FOR: Duration = Duration::from_secs(30);
 /// Copying and checking more than this many bytes takes as long as a read from the device.
 const LONG_READ_BYTES: usize = 128 << 10;
 
+/// Two things that lie further apart than this get a read each. Both are [under way](read_ahead) at once.
+pub const GAP_BYTES: u64 = 16 << 10;
+
 thread_local! {
     /// `Some` during [`without_waiting`], where it says whether a read has been refused.
     static REFUSED: Cell<Option<bool>> = const { Cell::new(None) };
@@ -131,6 +134,11 @@ pub fn advise_random_reads(file: &File) {
     os::advise_random_reads(file);
 }
 
+/// Has the kernel begin to read these bytes, and does not wait. So one thread can keep the device's queue full.
+pub fn read_ahead(file: &File, offset: u64, length: u64) {
+    os::read_ahead(file, offset, length);
+}
+
 /// Makes each later read fetch only its own pages. The kernel otherwise reads many as one, and they fail as one.
 pub fn read_page_by_page(file: &File) -> io::Result<()> {
     os::advise_random_reads(file);
@@ -167,6 +175,10 @@ mod os {
         _ = fadvise(file, 0, None, Advice::Random);
     }
 
+    pub fn read_ahead(file: &File, offset: u64, length: u64) {
+        _ = fadvise(file, offset, std::num::NonZero::new(length), Advice::WillNeed);
+    }
+
     pub fn evict(file: &File) -> std::io::Result<()> {
         Ok(fadvise(file, 0, None, Advice::DontNeed)?)
     }
@@ -189,6 +201,8 @@ mod os {
     }
 
     pub fn advise_random_reads(_: &File) {}
+
+    pub fn read_ahead(_: &File, _: u64, _: u64) {}
 
     pub fn evict(_: &File) -> std::io::Result<()> {
         Ok(())

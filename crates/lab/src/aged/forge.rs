@@ -51,7 +51,10 @@ pub fn command(args: &Args) -> Result<()> {
     let open = |path: &PathBuf| Disk::open(path, &config).with_context(|| path.display().to_string());
     let mut disks = args.servers.iter().map(open).collect::<Result<Vec<_>>>()?;
     // Every log goes on from the newest checkpoints, which all are about to get.
-    disks.sort_by_key(|disk| disk.found.snapshots.iter().map(|it| it.certificate.header.time).max());
+    disks.sort_by_key(|disk| {
+        let snapshots = &disk.found.snapshots;
+        (snapshots.len(), snapshots.iter().map(|it| it.certificate.header.height.0).sum::<u64>())
+    });
     let source = disks.last().context("no server was given")?;
     let (base, id) = source.only_project()?;
     let records = disks.iter().flat_map(|disk| &disk.found.records);

@@ -5,6 +5,10 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 
 use super::{Fetch, Link, MissingNode, Node};
+use crate::Hash;
+
+/// A scan that has gone on to this many nodes of one level is taken to be long, and has their siblings read ahead.
+const LONG_SCAN: u8 = 3;
 
 /// Reads one map, and keeps its place among the sections so that no node is fetched twice in a row.
 pub(crate) struct Reader<F> {
@@ -23,6 +27,8 @@ pub(crate) struct Cursor {
     root: Option<Link>,
     /// From the root down, each node with the index taken in it.
     path: Vec<(Arc<Node>, usize)>,
+    /// How many leaves, and how many of their parents, the scan has gone on to since the last search.
+    passed: [u8; 2],
 }
 
 /// A key and its value.
@@ -84,6 +90,10 @@ impl<F: Fetch> Fetch for Reader<F> {
     fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode> {
         self.fetch.fetch(link)
     }
+
+    fn foresee(&self, hashes: &[Hash]) {
+        self.fetch.inner.foresee(hashes);
+    }
 }
 
 impl<F: Fetch> Fetch for Metered<F> {
@@ -94,7 +104,7 @@ impl<F: Fetch> Fetch for Metered<F> {
 
 impl Cursor {
     pub(super) fn new(root: Option<Link>) -> Self {
-        Self { root, path: Vec::with_capacity(8) }
+        Self { root, path: Vec::with_capacity(8), passed: [0; 2] }
     }
 
     /// The item with exactly this key.
@@ -187,6 +197,7 @@ impl Cursor {
         enters: impl Fn(&Node) -> bool,
     ) -> Result<(), MissingNode> {
         let Some(root) = &self.root else { return Ok(()) };
+        self.passed = [0; 2];
         if self.path.is_empty() {
             self.path.push((fetch.fetch(root)?, 0));
         }
@@ -211,6 +222,12 @@ impl Cursor {
                 self.path.pop();
                 self.path.last_mut().into_iter().for_each(|(_, index)| *index += 1);
             } else if node.level() > 0 {
+                if let Some(passed) = self.passed.get_mut(usize::from(node.level()) - 1) {
+                    *passed = passed.saturating_add(1);
+                    if *passed == LONG_SCAN || *passed > LONG_SCAN && *index == 0 {
+                        fetch.foresee(&Vec::from_iter(node.children().skip(*index)));
+                    }
+                }
                 self.enter_child(fetch)?;
             } else {
                 break;

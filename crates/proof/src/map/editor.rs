@@ -18,6 +18,8 @@ pub(crate) struct Editor {
     value: Vec<u8>,
     is_watched: IsWatched,
     has_written_watched: bool,
+    /// Whether each write only reads the nodes that it would change.
+    is_rehearsal: bool,
 }
 
 /// Takes a section, and the key that is written. That is `None` if it may be any.
@@ -32,11 +34,16 @@ impl Editor {
             value: Vec::new(),
             is_watched: |_, _| false,
             has_written_watched: false,
+            is_rehearsal: false,
         }
     }
 
     pub(crate) fn watching(self, is_watched: IsWatched) -> Self {
         Self { is_watched, ..self }
+    }
+
+    pub(crate) fn rehearsing(self) -> Self {
+        Self { is_rehearsal: true, ..self }
     }
 
     pub(crate) fn has_written_watched(&self) -> bool {
@@ -106,6 +113,9 @@ impl Editor {
         value: &impl BorshSerialize,
     ) -> Result<(), MissingNode> {
         assert!(!section.is_empty(), "a section needs a name");
+        if self.is_rehearsal {
+            return self.touch(section, key);
+        }
         self.has_written_watched |= (self.is_watched)(section, Some(key));
         Work::count(|work| work.map_edits += 1);
         let nodes = &*self.base.nodes;
@@ -160,7 +170,18 @@ impl Editor {
         Ok(Map { root: self.sections.seal(), nodes: self.base.nodes })
     }
 
+    fn touch(&self, section: &[u8], key: &[u8]) -> Result<(), MissingNode> {
+        let mut nodes = &*self.base.nodes;
+        if let Some(root) = root_of(&self.base.root, nodes, section)? {
+            root.find(&mut nodes, key)?;
+        }
+        Ok(())
+    }
+
     fn cut(&mut self, section: &[u8], key: &[u8], cut: Cut) -> Result<(), MissingNode> {
+        if self.is_rehearsal {
+            return self.touch(section, key);
+        }
         self.has_written_watched |= (self.is_watched)(section, (cut == Cut::At).then_some(key));
         Work::count(|work| work.map_edits += 1);
         let nodes: &dyn NodeSource = &*self.base.nodes;

@@ -7,9 +7,16 @@ use crate::{Blob, Hash, Proof};
 
 pub(crate) trait Fetch {
     fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode>;
+
+    /// See [`NodeSource::foresee`].
+    fn foresee(&self, _: &[Hash]) {}
 }
 
 impl Fetch for &dyn NodeSource {
+    fn foresee(&self, hashes: &[Hash]) {
+        NodeSource::foresee(*self, hashes);
+    }
+
     fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode> {
         link.load(*self)
     }
@@ -29,6 +36,10 @@ impl<'a> Recorder<'a> {
 }
 
 impl Fetch for Recorder<'_> {
+    fn foresee(&self, hashes: &[Hash]) {
+        self.nodes.foresee(hashes);
+    }
+
     fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode> {
         let node = link.load(self.nodes)?;
         if !self.held.contains(&NodeId::of(&link.hash)) {

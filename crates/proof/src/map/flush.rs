@@ -77,6 +77,11 @@ impl NodeSource for Borrowing {
         self.own.node(hash).or_else(|_| self.lender.node(hash))
     }
 
+    fn foresee(&self, hashes: &[Hash]) {
+        self.own.foresee(hashes);
+        self.lender.foresee(hashes);
+    }
+
     fn scrub(&self, hash: &Hash) -> Result<(), MissingNode> {
         self.own.scrub(hash)
     }

@@ -106,7 +106,7 @@ impl Node {
 
     /// 0 for a leaf, whether of a section or of the table of sections.
     #[inline]
-    pub(super) fn level(&self) -> u8 {
+    pub fn level(&self) -> u8 {
         self.bytes[0]
     }
 

@@ -15,6 +15,9 @@ pub trait NodeSource: Send + Sync {
     /// The node that has this hash, which the source has checked.
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode>;
 
+    /// Says that these nodes are about to be read, so that a disk can fetch them side by side.
+    fn foresee(&self, _: &[Hash]) {}
+
     /// Reads the node's stored copies past every cache, and forgets those that are damaged. It fails if that leaves
     /// none. A node that was never stored passes.
     fn scrub(&self, _: &Hash) -> Result<(), MissingNode> {

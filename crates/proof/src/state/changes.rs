@@ -27,6 +27,11 @@ impl State {
             map: Editor::new(&self.0).watching(known_rights::depend_on),
         }
     }
+
+    /// Changes that are never made: each only reads the nodes that it would change, and no later read sees it.
+    pub fn rehearse(&self) -> Changes {
+        Changes { base: self.clone(), carried: false, map: Editor::new(&self.0).rehearsing() }
+    }
 }
 
 impl Changes {

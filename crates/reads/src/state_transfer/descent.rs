@@ -187,6 +187,9 @@ impl Descent {
                     return Err(TWO_PARENTS);
                 }
                 if let Ok(node) = disk.node(&hash) {
+                    if node.level() == 1 && self.base.is_none_or(|base| node.serial() > base.serial) {
+                        disk.foresee(&Vec::from_iter(node.children()));
+                    }
                     self.visit(&node, visit, true, refill.as_deref_mut())?;
                 } else {
                     self.asked.insert(hash, visit);

@@ -20,7 +20,7 @@ use super::run::Place;
 use super::segment::{self, Label, Table, Tag, Writer};
 use crate::Error;
 use crate::device::{self, Device};
-use crate::page_cache::{self, PageCache};
+use crate::page_cache::{self, GAP_BYTES, PageCache};
 
 /// A segment is closed once it reaches an eighth of its archive's size, within the two limits below.
 const SEGMENTS: u64 = 8;
@@ -35,7 +35,7 @@ const OPEN_SEGMENTS: usize = 256;
 /// What all of a server's archives share. No two segments have the same number.
 pub struct Files {
     device: Device,
-    page_cache: Arc<PageCache>,
+    pub page_cache: Arc<PageCache>,
     last_number: AtomicU32,
     readers: quick_cache::sync::Cache<u32, Arc<File>>,
     /// When a node was last missed that may be in a file which the device failed to read, and that file.
@@ -62,6 +62,12 @@ pub struct Segment {
     pub newest: u64,
     /// A retired segment waits for deletion. Its nodes can still be read, but do not count as stored.
     pub is_retired: bool,
+}
+
+/// Whether one read should take both nodes. The first lies before the second.
+fn lie_together((first, of_first): &Place, (second, of_second): &Place) -> bool {
+    (of_first, first.offset / STRETCH_BYTES) == (of_second, second.offset / STRETCH_BYTES)
+        && u64::from(second.offset) <= u64::from(first.offset + first.size) + GAP_BYTES
 }
 
 impl Files {
@@ -157,11 +163,33 @@ impl Archive {
         let mut places = Vec::from_iter(hashes.filter_map(|hash| self.places_of(Tag::of(&hash)).pop()));
         places.retain(|place| !self.unreadable.lock().contains(place));
         places.sort_unstable_by_key(|(label, number)| (*number, label.offset));
-        let stretch_of = |(label, number): &(Label, u32)| (*number, label.offset / STRETCH_BYTES);
+        let stretches = Vec::from_iter(places.chunk_by(lie_together));
+        for near in stretches.iter().filter(|_| self.files.page_cache.is_cold()) {
+            let ((first, number), (last, _)) = (near[0], near[near.len() - 1]);
+            self.read_bytes_ahead(number, first.offset, last.offset + last.size - first.offset);
+        }
         let read = |near: &[(Label, u32)]| {
             self.read_together(&Vec::from_iter(near.iter().map(|it| it.0)), near[0].1)
         };
-        places.chunk_by(|a, b| stretch_of(a) == stretch_of(b)).flat_map(read).flatten().collect()
+        stretches.into_iter().flat_map(read).flatten().collect()
+    }
+
+    /// Has the device begin to read this node. Returns whether it has a place here.
+    pub fn read_ahead(&self, hash: &Hash) -> bool {
+        let Some((label, number)) = self.places_of(Tag::of(hash)).into_iter().next() else { return false };
+        self.read_bytes_ahead(number, label.offset, label.size);
+        true
+    }
+
+    fn read_bytes_ahead(&self, number: u32, offset: u32, length: u32) {
+        if let Ok(file) = self.reader(number) {
+            page_cache::read_ahead(&file, offset.into(), length.into());
+        }
+    }
+
+    fn reader(&self, number: u32) -> io::Result<Arc<File>> {
+        let open = || page_cache::open_for_random_reads(&self.path(number)).map(Arc::new);
+        self.files.readers.get_or_insert_with(&number, open)
     }
 
     /// Reads each copy of a node from the device, whatever the page cache has of it. Returns whether all are sound.
@@ -343,11 +371,7 @@ impl Archive {
     }
 
     fn try_read_bytes(&self, number: u32, offset: u32, length: u32) -> io::Result<Vec<u8>> {
-        let open = || page_cache::open_for_random_reads(&self.path(number)).map(Arc::new);
-        let read = || {
-            let file = self.files.readers.get_or_insert_with(&number, open)?;
-            self.files.page_cache.read(&file, offset.into(), length as usize)
-        };
+        let read = || self.files.page_cache.read(&*self.reader(number)?, offset.into(), length as usize);
         device::patiently(read).inspect_err(|error| {
             if device::is_unreadable(error) {
                 tracing::warn!("cannot read {}: {error}", self.path(number).display());

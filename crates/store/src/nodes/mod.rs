@@ -109,6 +109,10 @@ impl NodeSource for OfRing {
         self.0.own(self.1, hash).or_else(|| self.0.inherited(self.1, hash)).ok_or(MissingNode(*hash))
     }
 
+    fn foresee(&self, hashes: &[Hash]) {
+        self.0.foresee(self.1, hashes);
+    }
+
     fn scrub(&self, hash: &Hash) -> Result<(), MissingNode> {
         let Self(nodes, ring) = self;
         if nodes.archive(*ring).scrub(hash) {
@@ -233,6 +237,22 @@ impl Nodes {
         let uncached = hashes.iter().copied().filter(|hash| !self.decoded.contains_key(&(ring, *hash)));
         for node in self.archive(ring).read_many(uncached) {
             self.decoded.insert((ring, node.hash()), node.into());
+        }
+    }
+
+    /// See [`NodeSource::foresee`].
+    pub fn foresee(&self, ring: RingId, hashes: &[Hash]) {
+        if !self.files.page_cache.is_cold() {
+            return;
+        }
+        let ancestors = self.ancestors.lock().get(&ring).cloned().unwrap_or_default();
+        let archives = Vec::from_iter([ring].into_iter().chain(ancestors).map(|it| (it, self.archive(it))));
+        for hash in hashes {
+            for (ring, archive) in &archives {
+                if self.decoded.contains_key(&(*ring, *hash)) || archive.read_ahead(hash) {
+                    break;
+                }
+            }
         }
     }
 

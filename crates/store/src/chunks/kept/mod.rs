@@ -30,7 +30,7 @@ use super::pack::{Place, Writer};
 use crate::content_folders::ContentFolders;
 use crate::device::{self, Device};
 use crate::index::{self, Index, Table};
-use crate::page_cache::{self, PageCache};
+use crate::page_cache::{self, GAP_BYTES, PageCache};
 
 pub use reclaim::Compactor;
 
@@ -265,10 +265,23 @@ impl Kept {
         let mut places = Vec::from_iter(ids.filter_map(|id| Some((id, self.indexed(&id)?))));
         places.sort_unstable_by_key(|(_, place)| (place.pack, place.offset));
         let stretch_of = |place: &Place| (place.pack, place.offset / STRETCH_BYTES);
+        let mut stretches = Vec::new();
+        let is_near = |a: &Place, b: &Place| {
+            stretch_of(a) == stretch_of(b) && u64::from(b.offset) <= a.end() + GAP_BYTES
+        };
+        for near in places.chunk_by(|(_, a), (_, b)| is_near(a, b)) {
+            let first = near[0].1;
+            let length =
+                near.iter().map(|(_, place)| place.end()).fold(0, u64::max) - u64::from(first.offset);
+            if self.page_cache.is_cold()
+                && let Ok(pack) = self.reader(first.pack)
+            {
+                page_cache::read_ahead(&pack, first.offset.into(), length);
+            }
+            stretches.push((near, first, length as usize));
+        }
         let mut found = BTreeMap::new();
-        for near in places.chunk_by(|(_, a), (_, b)| stretch_of(a) == stretch_of(b)) {
-            let (first, end) = (near[0].1, near.iter().map(|(_, place)| place.end()).fold(0, u64::max));
-            let length = (end - u64::from(first.offset)) as usize;
+        for (near, first, length) in stretches {
             let read = self
                 .reader(first.pack)
                 .and_then(|pack| self.page_cache.read(&pack, first.offset.into(), length));
