@@ -33,6 +33,11 @@ const LEAST_UPDATES: u64 = 4_000;
 /// that is done (rule X5). Their nodes are only in memory.
 pub const UNSTORED_UPDATES: u64 = 10 * UPDATES;
 
+/// It also stops once their nodes would take this much of the memory for nodes that wait, going by the last checkpoint that
+/// took at least the second share.
+const LATE_PERCENT: u64 = 800;
+const TELLING_PERCENT: u64 = 50;
+
 /// Rule R7: how long final blocks stay on the disk. While a server is catching up, they stay up to the second time.
 pub const BLOCKS_KEPT_FOR: Duration = Duration::from_secs(3600);
 const BLOCKS_HELD_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -58,6 +63,8 @@ pub(crate) struct Checkpoints {
     storing: Vec<(RingId, Box<Header>)>,
     /// See [`UNSTORED_UPDATES`].
     pub most_unstored: u64,
+    /// The same bound in bytes, as so many updates like the last ones.
+    late_updates: u64,
     pub unreplayed: Unreplayed,
     pub blocks_kept_for: Duration,
 }
@@ -77,6 +84,7 @@ impl Checkpoints {
             due: Some(now + PERIOD * u32::from(phase) / 256),
             storing: Vec::new(),
             most_unstored: UNSTORED_UPDATES,
+            late_updates: UNSTORED_UPDATES,
             unreplayed: Unreplayed::default(),
             blocks_kept_for: BLOCKS_KEPT_FOR,
         }
@@ -90,8 +98,9 @@ impl Checkpoints {
     /// Starts a checkpoint if one is due.
     pub fn tick(&mut self, ctx: &mut Ctx, replicas: &Replicas) {
         let updates = replicas.iter().map(Replica::weighed_updates).sum();
+        let most_unstored = self.most_unstored.min(self.late_updates);
         let is_late =
-            self.due.is_none() && self.updates + self.most_unstored <= updates || ctx.context.disk.is_stuck();
+            self.due.is_none() && self.updates + most_unstored <= updates || ctx.context.disk.is_stuck();
         if is_late && !*ctx.waits_for_checkpoint {
             ctx.rare(RingId::CATALOG, RareEvent::WaitedForCheckpoint);
         }
@@ -153,8 +162,12 @@ impl Checkpoints {
         self.due = Some(ctx.instant() + PERIOD);
         // Both bounds shrink with the memory.
         let smaller = UPDATES.div_ceil(self.most_updates);
-        self.next_updates =
-            updates_that_fit(self.last_updates * smaller, ctx.context.disk.checkpoint_percent()) / smaller;
+        let percent = ctx.context.disk.checkpoint_percent();
+        self.next_updates = updates_that_fit(self.last_updates * smaller, percent) / smaller;
+        // A few updates tell little, since each has all the nodes above its leaf to itself.
+        if percent >= TELLING_PERCENT {
+            self.late_updates = (LATE_PERCENT * self.last_updates / percent).max(self.next_updates);
+        }
     }
 }
 
