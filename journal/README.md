@@ -122,6 +122,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Remembering that content is whole](remembering-whole-content.md): a mark at each checkpoint, and a check of the blocks since
 - [Lost bytes](lost-bytes.md): what all servers deny holds up no drain, recovery or collection
 - [Replaying from disk](replaying-from-disk.md): an hour of final blocks, and one copy for an empty member
+- [Settling a split](settling-a-split.md): totals that count each file once, and quiet blocks for upkeep
 - [Catching up with a busy ring](catching-up-with-a-busy-ring.md): ranges of blocks, oldest first, each with a certificate
 - [Repeated chunks](repeated-chunks.md): a megabyte that describes gigabytes
 - [Collecting abandoned uploads](collecting-abandoned-uploads.md), and [expiring versions](expiring-and-collecting.md): getting space back

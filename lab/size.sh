@@ -215,15 +215,22 @@ row_bulk() {
 }
 per_second() { [ "$took" = never ] || awk "BEGIN { printf \"%d files a second, \", $files / $took }"; }
 
-counted() { keel project show p 2> /dev/null | awk '/^files/ { print $2 + 0 }'; }
-is_counted_once() { [ "$(counted)" = $((files + 1)) ]; }
+# Notes in `miscount` any other count than the true one.
+is_settled() {
+    keel project show p > shown.txt 2> /dev/null || return
+    local count
+    count=$(awk '/^files/ { print $2 + 0 }' shown.txt)
+    ((count == files + 1)) || miscount=$count
+    ((count == files + 1)) && ! grep -q '^split  ' shown.txt
+}
 row_split() {
+    local miscount=0
     size 5000000
     aged 4
     begin
     must admin split --at "p/t/run-$(printf '%04d/sample-%02d' $((files / 20000)) $((files / 200 % 100)))" --yes
-    await is_counted_once
-    report "a split settles" "$(in_words "$took"), and the project shows $(counted) files" "60 s" "$took <= 60"
+    await is_settled
+    report "a split settles" "$(in_words "$took"), with a wrong count of $miscount files" "60 s, and none" "$took <= 60 && $miscount == 0"
 }
 
 # One project is made for each 500 files.

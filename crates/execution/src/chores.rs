@@ -15,7 +15,8 @@ const STEPS: usize = 1024;
 const SEARCHED_FILES: usize = 256;
 
 impl Execution {
-    pub(crate) fn do_chores(&mut self) -> Result<(), MissingNode> {
+    /// Returns whether it has run out of steps.
+    pub(crate) fn do_chores(&mut self) -> Result<bool, MissingNode> {
         let mut steps = STEPS;
         for chore in self.state.due_chores(self.steady_time(), CHORES)? {
             self.state.remove_chore(&chore)?;
@@ -29,7 +30,7 @@ impl Execution {
                 break;
             }
         }
-        Ok(())
+        Ok(steps == 0)
     }
 
     fn move_old_deletes(&mut self, from: Key) -> Result<(), MissingNode> {

@@ -8,6 +8,7 @@
 //!   before its first write.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use keel_proof::catalog::Record;
 use keel_proof::limits::{BATCH_BYTES, BATCH_ENTRIES, ENTRY_BYTES, INLINE_BYTES, OUTCOME_RETENTION};
@@ -379,16 +380,19 @@ impl Execution {
             self.state.forget_effects(self.steady_time())?;
         }
         self.note_gap()?;
-        self.sweep(self.time.since(self.parent.time), self.outcomes.len())?;
-        if new_second {
-            self.do_chores()?;
+        let is_catching_up = self.is_catching_up(self.outcomes.len())?;
+        let elapsed = if is_catching_up { Duration::from_secs(1) } else { self.time.since(self.parent.time) };
+        let mut has_more = self.sweep(elapsed, self.outcomes.len())?;
+        if new_second || is_catching_up {
+            has_more |= self.do_chores()?;
         }
         self.write_ledgers()?;
         self.end_epoch_at_a_fall();
         self.renew_keys()?;
         self.log_recovery()?;
-        if new_second {
-            self.shed()?;
+        if new_second || is_catching_up {
+            has_more |= self.shed()?;
+            self.set_backlog(has_more)?;
         }
         Ok(())
     }
@@ -410,6 +414,7 @@ impl Execution {
             && self.requeued.is_empty()
             && !self.begins_term()?
             && !is_new_second(self.time, next.header.time)
+            && !self.may_catch_up_in(next)?
             && next.batch.entries.iter().all(is_plain)
             && self
                 .state

@@ -14,6 +14,7 @@
 mod admit;
 mod appoint;
 mod attest;
+mod backlog;
 pub mod balance;
 mod calls;
 mod cap;
@@ -71,6 +72,7 @@ use keel_proof::{Batch, Block, Committee, Directory, Entry, Epoch, Hash, Header,
 use keel_proof::{Certificate, EpochChange, Outcome, ProvenOrder, RequestKey, RingId, Time, Verifier, View};
 use keel_proof::{Era, Ruleset, Term};
 
+pub use backlog::{QUIET_SPACING, has_backlog};
 pub use draft::Draft;
 pub use dry_run::has_upkeep;
 use execution::Execution;

@@ -254,6 +254,7 @@ impl Execution {
     ) -> Result<Option<Version>, MissingNode> {
         let Some(version) = self.state.old_version(key, number)? else { return Ok(None) };
         let mut ledger = self.ledger(key.project)?;
+        let unshed = ledger;
         let before = ledger.bytes();
         ledger.remove_old(&version);
         let mut released = version.size();
@@ -268,6 +269,7 @@ impl Execution {
                 Ledger::cost(&version)
             };
             self.shed_share(&mut ledger, key, freed)?;
+            ledger.note_shed_since(&unshed);
         } else if self.is_in_a_snapshot(&ledger, key, &version)? {
             ledger.snapshots.pin(&version);
             self.state.pin(key, &version)?;

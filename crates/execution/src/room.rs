@@ -131,10 +131,13 @@ impl Execution {
         Ok(())
     }
 
-    /// Rule W13, in a child ring's first block. The books, the holds and any debt that it began with are its parent's.
+    /// Rules W13 and S9, in a child ring's first block. The books, the holds and any debt that it began with are its parent's.
     pub(crate) fn begin_share(&mut self) -> Result<(), MissingNode> {
         let Some(project) = self.rules.committee.range.continued_project() else { return Ok(()) };
         let Account { mut ledger, books } = self.account(project)?;
+        if ledger.disown() {
+            self.ledgers.insert(project, ledger);
+        }
         let Some(mut share) = ledger.share else { return Ok(()) };
         if share.standing == Standing::Open && ledger.credit() < 0 {
             share.standing = Standing::Closed;

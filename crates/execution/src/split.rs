@@ -10,7 +10,7 @@ use keel_proof::{Command, Key, KeyRange, ProvenOrder, Refusal, Request, RingId, 
 
 use crate::execution::{Execution, Step, require};
 
-/// How many map entries of the other half are dropped each second, which is a few milliseconds of work.
+/// How many map entries of the other half are dropped at a time, which is a few milliseconds of work.
 const SHED_STEPS: usize = 2048;
 
 /// A ring remembers where one in so many of its updates fell, for the latest so many of those.
@@ -35,6 +35,11 @@ impl Execution {
         };
         self.hand_over(current.halves(&at, self.view).ok_or(Refusal::Invalid)?.into(), proven_order)?;
         if !at.path.is_empty() {
+            if self.follows(Ruleset::FOURTH) {
+                let mut ledger = self.ledger(at.project)?;
+                ledger.begin_shedding();
+                self.ledgers.insert(at.project, ledger);
+            }
             if self.follows(Ruleset::SECOND) { self.halve_credit(&at)? } else { self.cut_shares(at)? }
         }
         Ok(())
@@ -78,11 +83,15 @@ impl Execution {
         Ok(middle_of(lower.iter().chain([&middle]).chain(&upper).map(initial_of).collect()))
     }
 
-    /// Drops some of the map entries that lie outside the ring's range since a split.
-    pub(crate) fn shed(&mut self) -> Result<(), MissingNode> {
+    /// Drops some of the map entries that lie outside the ring's range since a split. Returns whether there may be more.
+    pub(crate) fn shed(&mut self) -> Result<bool, MissingNode> {
         let committee = &self.rules.committee;
         if committee.range == KeyRange::born_in(committee.ring.founded()) {
-            return Ok(());
+            return Ok(false);
+        }
+        // This block may be another split, whose halves have yet to begin.
+        if self.follows(Ruleset::FOURTH) && self.successors.len() > 1 {
+            return Ok(true);
         }
         self.state.shed(&committee.range, SHED_STEPS, committee.ruleset)
     }

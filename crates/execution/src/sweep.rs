@@ -26,11 +26,12 @@ const PASSES_PER_AGE: u32 = 8;
 const LEAST_REST: Duration = Duration::from_secs(1);
 
 impl Execution {
-    pub(crate) fn sweep(&mut self, elapsed: Duration, entries: usize) -> Result<(), MissingNode> {
-        let Some(Sweep { due, project, mut reached }) = self.state.first_sweep()? else { return Ok(()) };
+    /// Returns whether it has left a sweep unfinished.
+    pub(crate) fn sweep(&mut self, elapsed: Duration, entries: usize) -> Result<bool, MissingNode> {
+        let Some(Sweep { due, project, mut reached }) = self.state.first_sweep()? else { return Ok(false) };
         let now = self.steady_time();
         if due > now || self.requeued.contains(&project) {
-            return Ok(());
+            return Ok(false);
         }
         let mut steps = (elapsed.as_millis() as usize + STEPS_PER_ENTRY * entries).clamp(1, STEPS);
         let settings = self.ledger(project)?.settings;
@@ -69,7 +70,7 @@ impl Execution {
             None => self.cancel_sweep(project, &mut ledger)?,
         }
         self.ledgers.insert(project, ledger);
-        Ok(())
+        Ok(!is_last)
     }
 
     pub(crate) fn queue_sweep(

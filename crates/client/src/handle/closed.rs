@@ -41,8 +41,7 @@ impl User {
         let mut closed = Vec::new();
         for (project, named_by, removed) in self.former_records(name).await? {
             if let [first, rest @ ..] = &self.closed_parts(project.id).await?[..] {
-                let mut ledger = first.ledger;
-                rest.iter().for_each(|part| ledger.add(&part.ledger));
+                let ledger = first.ledger.plus(rest.iter().map(|part| &part.ledger));
                 let was_renamed = self.was_closed_again(&project, first, removed).await?;
                 closed.push(ClosedProject {
                     project,

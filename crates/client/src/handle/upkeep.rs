@@ -10,7 +10,7 @@ impl User {
     pub async fn ledger(&self, project: ProjectId, recency: Recency) -> Result<Certified<Ledger>, Error> {
         let mut parts = self.ledgers(project, recency).await?;
         let mut whole = parts.pop().expect("a project is in some ring");
-        parts.iter().for_each(|part| whole.value.add(part));
+        whole.value = whole.value.plus(parts.iter().map(|part| &part.value));
         Ok(whole)
     }
 

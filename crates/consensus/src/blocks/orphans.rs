@@ -255,9 +255,11 @@ impl Orphans {
     }
 
     /// The orphans to prefetch next. It goes through the orphans in the order of execution, until it has seen
-    /// `lookahead` blocks and entries, and returns those whose prefetch has not begun.
-    pub fn next_to_prefetch(&self, lookahead: usize) -> Vec<(Hash, Arc<Block>)> {
+    /// `lookahead` blocks and entries, and returns those whose prefetch has not begun. Those that follow the block
+    /// which is `executing` are next too.
+    pub fn next_to_prefetch(&self, executing: Option<Hash>, lookahead: usize) -> Vec<(Hash, Arc<Block>)> {
         let (mut next, mut seen, mut found) = (self.unblocked.clone(), 0, Vec::new());
+        next.extend(executing.into_iter().flat_map(|parent| children(&self.by_parent, parent)));
         while let Some(hash) = next.pop_front_if(|_| seen < lookahead) {
             let Some(Orphan { full_block, prefetch, .. }) = self.by_hash.get(&hash) else { continue };
             seen += 1 + full_block.block.batch.entries.len();

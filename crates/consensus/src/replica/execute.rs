@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight_of_execution};
+use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, has_backlog, weight_of_execution};
 use keel_machine::{Action, Peer, Pinned, RareEvent, Write};
 use keel_proof::content::{ChunkId, Content};
 use keel_proof::{Block, Hash, Header, Height, Invalid, RingId, ServerId};
@@ -89,10 +89,14 @@ impl Replica {
     }
 
     /// Starts a job for the child of a long job's last block. Any other block that is ready goes first, so that no chain
-    /// can keep the worker to itself. On a cold disk the child waits, to be prefetched.
+    /// can keep the worker to itself. On a cold disk the child waits, to be prefetched, unless a replay has seen to that.
     fn follow_long_job(&mut self, ctx: &mut Ctx) {
+        let is_replaying = self.catch_up.ranges.is_some();
+        if is_replaying {
+            self.prefetch_orphans(ctx);
+        }
         if let Some((job, end)) = self.job_to_follow()
-            && !ctx.context.disk.is_cold()
+            && (is_replaying || !ctx.context.disk.is_cold())
             && job.weight >= LONG_JOB_WEIGHT
             && !self.orphans.any_ready()
             && self.proposer.is_none()
@@ -121,8 +125,12 @@ impl Replica {
     /// that is behind does not pay two thread switches for each block.
     fn check_chain_from(&mut self, ctx: &mut Ctx, parent: End, first: (Hash, Orphan, Rules)) {
         let (mut weight, mut last) = (weight_of(&first.1), first.0);
+        if first.1.full_block.block.batch.entries.is_empty() && has_backlog(&self.blocks.last().state) {
+            weight = weight.max(ctx.offload_weight);
+        }
+        let least = if self.catch_up.ranges.is_some() { 0 } else { ctx.offload_weight };
         let mut blocks = vec![first];
-        while (ctx.offload_weight..JOB_WEIGHT).contains(&weight)
+        while (least..JOB_WEIGHT).contains(&weight)
             && let Some((hash, child, rules)) = self.take_child(ctx, last)
         {
             (weight, last) = (weight + weight_of(&child), hash);

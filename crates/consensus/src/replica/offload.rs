@@ -110,6 +110,12 @@ impl Replica {
         }
     }
 
+    /// The last block that a job executes.
+    pub(super) fn last_executing(&self) -> Option<Hash> {
+        let job = self.job.as_ref()?;
+        job.next.as_deref().unwrap_or(job).blocks.last().copied()
+    }
+
     pub(super) fn is_executing(&self, block: &Hash) -> bool {
         std::iter::successors(self.job.as_ref(), |job| job.next.as_deref())
             .any(|job| job.blocks.contains(block))

@@ -20,7 +20,7 @@ use crate::blocks::orphans::bytes_with_content;
 use crate::ctx::{Ctx, Prefetching};
 use crate::wal::record::ReplicaRecord;
 
-/// How many entries and blocks are prefetched ahead of execution. With many more, nodes could be evicted before
+/// How many entries and blocks a job may take. Twice that are prefetched ahead of execution. With many more, nodes could be evicted before
 /// they are used.
 const LOOKAHEAD: usize = 512;
 
@@ -60,11 +60,12 @@ impl Replica {
 
     /// Starts to prefetch the orphans that are next to be executed.
     pub(super) fn prefetch_orphans(&mut self, ctx: &mut Ctx) {
-        if !self.orphans.any_unblocked() || !ctx.context.disk.is_cold() {
+        let executing = self.last_executing();
+        if !self.orphans.any_unblocked() && executing.is_none() || !ctx.context.disk.is_cold() {
             return;
         }
         let base = Arc::new(self.base(ctx, self.blocks.last()));
-        for (hash, block) in self.orphans.next_to_prefetch(LOOKAHEAD) {
+        for (hash, block) in self.orphans.next_to_prefetch(executing, 2 * LOOKAHEAD) {
             let (orphan, lookups) = (Prefetching::Orphan(self.ring(), hash), base.dry_runs(&block).collect());
             if ctx.prefetcher.start(orphan, 0, lookups, ctx.out).is_none() {
                 self.orphans.begin_prefetch(hash);

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_execution::{Draft, ENTRY_WEIGHT, Error, Executed};
+use keel_execution::{Draft, ENTRY_WEIGHT, Error, Executed, QUIET_SPACING, has_backlog};
 use keel_machine::{IDLE_BLOCK_INTERVAL, Instant, idle_block_interval};
 use keel_proof::limits::BATCH_BYTES;
 use keel_proof::map::MissingNode;
@@ -32,6 +32,9 @@ const BLOCK_BYTES: usize = BATCH_BYTES / 8 * 7;
 
 /// This many requests cost far more than their block does, so waiting for more would save nothing.
 const LARGE_BLOCK: usize = 128;
+
+/// A quiet block is proposed only while fewer blocks than this are uncertified, so that a save waits behind few of them.
+const QUIET_BLOCKS: usize = 4;
 
 /// A queue that has not drained for this long is more than a burst.
 const STANDING_BACKLOG: Duration = Duration::from_millis(50);
@@ -67,7 +70,10 @@ impl Replica {
             .window
             .late_from(proposer.expected, proposer.last_needed)
             .map(|late| late.max(last + proposer.configured.max(proposer.late_spacing() * 2)));
-        Some(late.map_or(proposer.next_idle_block, |late| late.min(proposer.next_idle_block)))
+        // Rule X13.
+        let is_catching_up = proposer.has_upkeep_left && proposer.window.blocks() < QUIET_BLOCKS;
+        let quiet = Some(last + QUIET_SPACING).filter(|_| is_catching_up);
+        [late, quiet, Some(proposer.next_idle_block)].into_iter().flatten().min()
     }
 
     /// Whether a large block may be drafted on the one that is being drafted, which the window has yet to count.
@@ -139,7 +145,9 @@ impl Replica {
         let may_rest = updates.is_empty() && self.watched_until <= now;
         let interval =
             if may_rest { idle_block_interval(&base.header, &base.state) } else { IDLE_BLOCK_INTERVAL };
+        let has_upkeep_left = has_backlog(&base.state);
         if let Some(proposer) = &mut self.proposer {
+            proposer.has_upkeep_left = has_upkeep_left;
             if !updates.is_empty() || proposer.next_idle_block <= now {
                 proposer.last_needed = Height(parent.height.next().0 + u64::from(self.job.is_some()));
             }
@@ -155,7 +163,8 @@ impl Replica {
         let ahead = self.job_to_follow().map(|(_, end)| Arc::clone(end));
         let (base, epoch) =
             (ahead.or_else(|| self.end_at(&parent.hash)).unwrap_or_default(), rules.committee.epoch);
-        let cost = updates.iter().map(|(_, update)| keel_execution::weight_of_execution(&update.entry)).sum();
+        let costs = updates.iter().map(|(_, update)| keel_execution::weight_of_execution(&update.entry));
+        let cost = if has_upkeep_left && updates.is_empty() { ctx.offload_weight } else { costs.sum() };
         let work = move |end: &End| {
             let requests = updates.iter().map(|(request, _)| *request).collect();
             let built = base.get().map(|Executed { header, state, .. }| {

@@ -24,6 +24,8 @@ pub(super) struct Proposer {
     pub next_small_block: Instant,
     /// When the next empty block is due, if the ring stays idle.
     pub next_idle_block: Instant,
+    /// Whether the last proposal's parent had a [backlog](keel_execution::has_backlog).
+    pub has_upkeep_left: bool,
     /// The height of the last block that had requests, or was an idle ring's periodic block. Only the lateness of
     /// blocks up to here calls for an extra empty block. Otherwise a slow ring would never fall idle.
     pub last_needed: Height,
@@ -67,6 +69,7 @@ impl Replica {
             next_block: ctx.instant(),
             next_small_block: ctx.instant(),
             next_idle_block: ctx.instant(),
+            has_upkeep_left: false,
             last_needed: base.height.next(),
             window,
             most_late_spacing: Duration::ZERO,

@@ -96,6 +96,66 @@ fn a_split_needs_a_member_and_the_administrators_and_applies_once() {
     assert_eq!(Ring::catalog().split(None), INVALID);
 }
 
+/// A quiet block.
+fn pause(ring: &mut Ring) {
+    ring.wait(keel_execution::QUIET_SPACING);
+    ring.commit(ring.draft());
+}
+
+fn totals(rings: &[Ring]) -> (u64, u64, u64, u64) {
+    let parts = Vec::from_iter(rings.iter().map(Ring::counted));
+    let whole = parts[0].plus(parts[1..].iter());
+    (whole.files, whole.live_bytes, whole.old_versions, whole.old_bytes)
+}
+
+/// The upper half splits again while it sheds, and each ring goes at its own pace.
+#[test]
+fn s9_the_rings_of_a_split_project_never_count_a_file_twice() {
+    let mut rings = vec![Ring::holding(numbered(9000))];
+    let mut files = 9000;
+    for round in 0..24 {
+        if let Some(at) = [(0, "3000"), (2, "7000")].iter().find(|it| it.0 == round).map(|it| it.1) {
+            let last = rings.last_mut().unwrap();
+            last.wait(Duration::from_secs(1));
+            assert_eq!(last.split(Some(at)), DONE);
+            let child = last.child_ring();
+            rings.push(child);
+            rings.iter_mut().for_each(pause);
+        }
+        let count = rings.len();
+        let ring = &mut rings[round % count];
+        let path = format!("{}-{round}", ring.rules.committee.range.start.path);
+        assert!(ring.run(OWNER, file(&path), save(Condition::Always, b"12345")).is_applied());
+        files += 1;
+        ring.idle(1);
+        pause(ring);
+        assert_eq!(totals(&rings), (files, 5 * files, 9000, 45_000), "in round {round}");
+    }
+    assert!(rings.iter().all(|ring| !ring.counted().correction.unwrap().is_shedding));
+    assert_eq!(rings.iter().map(|ring| ring.counted().files).sum::<u64>(), files);
+}
+
+#[test]
+fn x13_only_quiet_blocks_work_through_a_backlog() {
+    let mut ring = Ring::holding(numbered(9000));
+    assert_eq!(ring.split(Some("0010")), DONE);
+    ring.idle(1);
+    let before = ring.counted().files;
+    ring.commit(ring.draft());
+    ring.wait(keel_execution::QUIET_SPACING);
+    ring.run(OWNER, file("0001"), save(Condition::Always, b"12345"));
+    assert!(keel_execution::has_backlog(&ring.tip.state) && ring.counted().files == before);
+    (0..10).for_each(|_| pause(&mut ring));
+    assert_eq!((ring.counted().files, ring.counted().old_versions), (10, 11));
+    assert!(!keel_execution::has_backlog(&ring.tip.state));
+
+    let mut ring = Ring::holding(numbered(9000));
+    assert_eq!(ring.run(OWNER, file(""), Op::Configure(vec![Setting::KeepVersions(Some(0))])), DONE);
+    ring.idle(2);
+    (0..36).for_each(|_| pause(&mut ring));
+    assert_eq!(ring.counted().old_versions, 0);
+}
+
 #[test]
 fn each_half_sheds_the_other_a_little_at_a_time_and_counts_its_own() {
     let mut lower = Ring::holding(numbered(3000));

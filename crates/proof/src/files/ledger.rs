@@ -104,7 +104,21 @@ pub struct Ledger {
     /// What the old and pinned versions share with their successors: the sum of the project's
     /// [overlaps](crate::overlap::Overlap).
     pub shared_bytes: u64,
+    /// `None` unless the project has been split in this ring under ruleset 3 or later.
+    pub correction: Option<Correction>,
 }
+
+/// Rule S9. After a split, both halves count everything until they have shed it. With their corrections, the totals of all
+/// a project's rings add up to the truth all the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Correction {
+    /// What to add to each of the ledger's totals. The sums wrap around.
+    offsets: [u64; TOTALS],
+    /// Whether the ring may still count some of another's files.
+    pub is_shedding: bool,
+}
+
+const TOTALS: usize = 8;
 
 /// The fields that a ledger has gained since the first rules.
 #[derive(Default, PartialEq)]
@@ -140,7 +154,8 @@ impl BorshDeserialize for Added {
 
 impl BorshSerialize for Ledger {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.settings, self.cap, self.removal_attempt, self.frozen).serialize(writer)?;
+        (self.settings, self.cap, self.removal_attempt).serialize(writer)?;
+        extension::write(&self.frozen.then_some(()), self.correction, writer)?;
         (self.files, self.live_bytes, self.old_versions, self.old_bytes, self.upload_records)
             .serialize(writer)?;
         let counts = Counts(self.is_publishing, (self.records, self.shared_bytes));
@@ -150,7 +165,8 @@ impl BorshSerialize for Ledger {
 
 impl BorshDeserialize for Ledger {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (settings, cap, removal_attempt, frozen) = BorshDeserialize::deserialize_reader(reader)?;
+        let (settings, cap, removal_attempt) = BorshDeserialize::deserialize_reader(reader)?;
+        let (frozen, correction) = extension::read::<(), _>(reader)?;
         let (files, live_bytes, old_versions, old_bytes, upload_records) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (next_sweep, Added(share, (snapshots, counts))) = extension::read(reader)?;
@@ -159,7 +175,7 @@ impl BorshDeserialize for Ledger {
             settings,
             cap,
             removal_attempt,
-            frozen,
+            frozen: frozen.is_some(),
             files,
             live_bytes,
             old_versions,
@@ -171,6 +187,7 @@ impl BorshDeserialize for Ledger {
             is_publishing,
             records,
             shared_bytes,
+            correction,
         })
     }
 }
@@ -305,8 +322,62 @@ impl Ledger {
         self.live_bytes = self.live_bytes.saturating_sub(upload.bytes);
     }
 
-    /// Adds another ring's part of the same project.
-    pub fn add(&mut self, part: &Self) {
+    /// The totals of this ring and of all the project's `others`, with this ring's settings.
+    pub fn plus<'a>(mut self, others: impl Iterator<Item = &'a Self>) -> Self {
+        let mut sum = self.correction.unwrap_or_default();
+        for part in others {
+            self.add(part);
+            let Correction { offsets, is_shedding } = part.correction.unwrap_or_default();
+            sum.offsets = std::array::from_fn(|at| sum.offsets[at].wrapping_add(offsets[at]));
+            sum.is_shedding |= is_shedding;
+        }
+        // Settled rings need none, and a ring that has lost its state has lost its correction too.
+        if sum.is_shedding {
+            for (total, offset) in self.totals_mut().into_iter().zip(sum.offsets) {
+                *total = total.saturating_add_signed(offset.cast_signed());
+            }
+        }
+        Self { correction: self.correction.map(|_| Correction { offsets: [0; TOTALS], ..sum }), ..self }
+    }
+
+    /// Call this when the ring splits within the project.
+    pub fn begin_shedding(&mut self) {
+        self.correction.get_or_insert_default().is_shedding = true;
+    }
+
+    /// In a child ring's first block: all that the ledger counts so far, its parent counts too. Returns whether it changed.
+    pub fn disown(&mut self) -> bool {
+        let offsets = self.totals().map(u64::wrapping_neg);
+        self.correction = self.correction.map(|correction| Correction { offsets, ..correction });
+        self.correction.is_some()
+    }
+
+    /// The totals have changed since `before` only because another ring's entries were dropped.
+    pub fn note_shed_since(&mut self, before: &Self) {
+        let totals = before.totals().into_iter().zip(self.totals());
+        for (offset, (before, now)) in self.correction.iter_mut().flat_map(|it| &mut it.offsets).zip(totals) {
+            *offset = offset.wrapping_add(before.wrapping_sub(now));
+        }
+    }
+
+    fn totals(mut self) -> [u64; TOTALS] {
+        self.totals_mut().map(|total| *total)
+    }
+
+    fn totals_mut(&mut self) -> [&mut u64; TOTALS] {
+        [
+            &mut self.files,
+            &mut self.live_bytes,
+            &mut self.old_versions,
+            &mut self.old_bytes,
+            &mut self.records.0,
+            &mut self.shared_bytes,
+            &mut self.snapshots.pinned_versions,
+            &mut self.snapshots.pinned_bytes,
+        ]
+    }
+
+    fn add(&mut self, part: &Self) {
         self.files = self.files.saturating_add(part.files);
         self.live_bytes = self.live_bytes.saturating_add(part.live_bytes);
         self.old_versions = self.old_versions.saturating_add(part.old_versions);

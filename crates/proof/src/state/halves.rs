@@ -28,6 +28,9 @@ const WIDE_LEEWAY_ONE_IN: u32 = 4;
 /// So many versions are looked at in each half, to find how much of its free room for names it uses. A quarter as many use it all.
 const WEIGHED_VERSIONS: usize = 2048;
 
+/// Dropping a whole section of another ring's project counts as this many entries.
+const SECTION_STEPS: usize = 8;
+
 /// The part of a project that lies in a range.
 struct Weighed {
     project: ProjectId,
@@ -37,10 +40,12 @@ struct Weighed {
     weight: u128,
 }
 
-/// Some or all of one section's entries that lie outside a range.
+/// Some or all of one section's entries that lie on one side of a range.
 struct Surplus {
     section: Vec<u8>,
     keys: Vec<Vec<u8>>,
+    /// The keys' values, if they are latest versions. No batch changes those outside its range.
+    latest: Vec<Version>,
     /// Set to the section's project if these are the section's last entries, and the range has no part of that
     /// project.
     spent: Option<ProjectId>,
@@ -58,34 +63,54 @@ impl State {
             .map(|bound| schema::place_of(&bound.path, section).filter(|_| bound.project == project))
     }
 
-    /// The entries that lie outside the range, up to about `steps` of them.
-    fn surplus(&self, range: &KeyRange, mut steps: usize) -> Result<Vec<Surplus>, MissingNode> {
+    /// The entries that lie outside the range, up to about `steps` of them, which it counts down.
+    fn surplus(
+        &self,
+        range: &KeyRange,
+        steps: &mut usize,
+        ruleset: Ruleset,
+    ) -> Result<Vec<Surplus>, MissingNode> {
         let (mut reader, mut found) = (self.0.reader(), Vec::new());
         let mut from = section(ProjectId(0), Part::Rights).to_vec();
-        while let Some((name, mut cursor)) = reader.section_from(&from)?.filter(|_| steps > 0)
+        while let Some((name, mut cursor)) = reader.section_from(&from)?.filter(|_| *steps > 0)
             && let Some(project) = schema::project_of(&name)
         {
             let past_the_enclosed = section(range.end.project, Part::Rights).to_vec();
             from = if range.encloses(project) { past_the_enclosed } else { [&name[..], &[0]].concat() };
             let foreign = !range.meets(project);
+            if foreign && ruleset >= Ruleset::FOURTH {
+                found.push(Surplus {
+                    section: name,
+                    keys: Vec::new(),
+                    latest: Vec::new(),
+                    spent: Some(project),
+                });
+                *steps = steps.saturating_sub(SECTION_STEPS);
+                continue;
+            }
             let [start, end] =
                 if foreign { [None, Some(Vec::new())] } else { Self::bounds(range, project, &name) };
             let below = start.map(|start| (Vec::new(), Some(start)));
-            let mut keys = Vec::new();
+            let sides_before = found.len();
             for (first, past) in below.into_iter().chain(end.map(|end| (end, None))) {
+                let (mut keys, mut latest) = (Vec::new(), Vec::new());
                 let mut item = cursor.seek(&mut reader, &first)?;
                 while let Some(entry) =
-                    item.filter(|item| steps > 0 && past.as_deref().is_none_or(|past| item.key() < past))
+                    item.filter(|item| *steps > 0 && past.as_deref().is_none_or(|past| item.key() < past))
                 {
                     keys.push(entry.key().to_vec());
-                    steps -= 1;
+                    if ruleset >= Ruleset::FOURTH && has_latest_versions(project, &name) {
+                        latest.push(entry.decode()?);
+                    }
+                    *steps -= 1;
                     item = cursor.next(&mut reader)?;
                 }
+                if foreign || !keys.is_empty() {
+                    let spent = (foreign && *steps > 0).then_some(project);
+                    found.push(Surplus { section: name.clone(), keys, latest, spent });
+                }
             }
-            if foreign || !keys.is_empty() {
-                found.push(Surplus { section: name, keys, spent: (foreign && steps > 0).then_some(project) });
-                steps = steps.saturating_sub(1);
-            }
+            *steps = steps.saturating_sub(usize::from(found.len() > sides_before));
         }
         Ok(found)
     }
@@ -93,8 +118,15 @@ impl State {
 
 impl Changes {
     /// Drops about `steps` of the entries that lie outside the range. If there are none, the root does not change.
-    pub fn shed(&mut self, range: &KeyRange, steps: usize, ruleset: Ruleset) -> Result<(), MissingNode> {
-        for Surplus { section, keys, spent } in self.before().surplus(range, steps)? {
+    /// Returns whether there may be more.
+    pub fn shed(
+        &mut self,
+        range: &KeyRange,
+        mut steps: usize,
+        ruleset: Ruleset,
+    ) -> Result<bool, MissingNode> {
+        let surplus = self.before().surplus(range, &mut steps, ruleset)?;
+        for Surplus { section, keys, latest, spent } in surplus {
             if let Some(project) = spent {
                 self.map.remove_section(&section)?;
                 self.map.remove(RING, &encode(&Note::Owners(project)))?;
@@ -104,13 +136,23 @@ impl Changes {
             } else if let Some(project) = schema::project_of(&section).filter(|it| range.meets(*it)) {
                 match ruleset {
                     Ruleset::FIRST => self.shed_by_cuts(range, project, &section, &keys)?,
-                    _ => self.shed_entries(project, &section, &keys)?,
+                    _ => self.shed_entries(project, &section, &keys, latest, ruleset)?,
                 }
             } else {
                 keys.iter().try_for_each(|key| self.map.remove(&section, key))?;
             }
         }
-        Ok(())
+        if steps > 0 {
+            [range.start.project, range.end.project].into_iter().try_for_each(|it| self.end_shedding(it))?;
+        }
+        Ok(steps == 0)
+    }
+
+    fn end_shedding(&mut self, project: ProjectId) -> Result<(), MissingNode> {
+        let mut ledger = self.ledger(project)?;
+        let Some(correction) = ledger.correction.as_mut().filter(|it| it.is_shedding) else { return Ok(()) };
+        correction.is_shedding = false;
+        self.set_ledger(project, &ledger)
     }
 
     /// Whether the project's ledger still counts versions that lie outside the range.
@@ -147,19 +189,43 @@ impl Changes {
     }
 
     /// Rule W13. The share falls with the bytes, unless a recount has counted them in both halves.
-    fn shed_entries(&mut self, project: ProjectId, name: &[u8], keys: &[Vec<u8>]) -> Result<(), MissingNode> {
+    fn shed_entries(
+        &mut self,
+        project: ProjectId,
+        name: &[u8],
+        keys: &[Vec<u8>],
+        latest: Vec<Version>,
+        ruleset: Ruleset,
+    ) -> Result<(), MissingNode> {
         let counted = self.books(project)?.count.map(|count| State::bounds(&count.range, project, name));
+        let unshed = self.ledger(project)?;
+        let mut ledger = unshed;
+        let mut latest = latest.into_iter();
         for key in keys {
             let is_counted_twice = counted.as_ref().is_some_and(|[start, end]| {
                 start.as_ref().is_some_and(|start| key < start) || end.as_ref().is_some_and(|end| key >= end)
             });
-            self.shed_entry(project, name, key, |ledger, bytes| {
+            let lower_share = |ledger: &mut Ledger, bytes| {
                 if !is_counted_twice {
                     ledger.change_share(-i128::from(bytes));
                 }
-            })?;
+            };
+            if ruleset < Ruleset::FOURTH {
+                self.shed_entry(project, name, key, lower_share)?;
+            } else if let Some(bytes) = self.uncount_entry(&mut ledger, project, name, key, latest.next())? {
+                lower_share(&mut ledger, bytes);
+            }
         }
-        Ok(())
+        let Some((first, last)) = keys.first().zip(keys.last()).filter(|_| ruleset >= Ruleset::FOURTH) else {
+            return Ok(());
+        };
+        let past = [&last[..], &[0]].concat();
+        self.map.remove_range(name, first, &past)?;
+        if has_latest_versions(project, name) {
+            self.map.remove_range(&section(project, Part::HistoryLengths), first, &past)?;
+        }
+        ledger.note_shed_since(&unshed);
+        self.set_ledger(project, &ledger)
     }
 
     /// Removes one entry of a project of which the range still has a part. The project's ledger is lowered, so that it
@@ -171,15 +237,37 @@ impl Changes {
         key: &[u8],
         lower_share: impl FnOnce(&mut Ledger, u64),
     ) -> Result<(), MissingNode> {
-        if schema::versions_of(name).is_some()
-            && let Some(version) = self.map.get::<Version>(name, key)?
-        {
-            let mut ledger = self.ledger(project)?;
-            let before = ledger.bytes();
-            self.shed_records(&mut ledger, project, name, key, &version)?;
-            if name == section(project, Part::Files) || name == section(project, Part::Deleted) {
-                ledger.remove_latest(&version);
+        let mut ledger = self.ledger(project)?;
+        if let Some(bytes) = self.uncount_entry(&mut ledger, project, name, key, None)? {
+            if has_latest_versions(project, name) {
                 self.map.remove(&section(project, Part::HistoryLengths), key)?;
+            }
+            if schema::versions_of(name).is_some() {
+                lower_share(&mut ledger, bytes);
+            }
+            self.set_ledger(project, &ledger)?;
+        }
+        self.map.remove(name, key)
+    }
+
+    /// Takes an entry out of the ledger, and returns by how many bytes that has fallen. `None` if it counts no such entry.
+    /// The `version` is looked up unless it is given.
+    fn uncount_entry(
+        &mut self,
+        ledger: &mut Ledger,
+        project: ProjectId,
+        name: &[u8],
+        key: &[u8],
+        mut version: Option<Version>,
+    ) -> Result<Option<u64>, MissingNode> {
+        let before = ledger.bytes();
+        if version.is_none() && schema::versions_of(name).is_some() {
+            version = self.map.get(name, key)?;
+        }
+        if let Some(version) = version {
+            self.shed_records(ledger, project, name, key, &version)?;
+            if has_latest_versions(project, name) {
+                ledger.remove_latest(&version);
             } else if name == section(project, Part::History) {
                 ledger.remove_old(&version);
             } else if name == section(project, Part::Pinned) {
@@ -189,15 +277,12 @@ impl Changes {
             } else {
                 ledger.remove_upload_record(Ledger::cost(&version));
             }
-            let bytes = before.saturating_sub(ledger.bytes());
-            lower_share(&mut ledger, bytes);
-            self.set_ledger(project, &ledger)?;
         } else if name == section(project, Part::Uploads) && self.map.get::<Upload>(name, key)?.is_some() {
-            let mut ledger = self.ledger(project)?;
             ledger.remove_upload_record(0);
-            self.set_ledger(project, &ledger)?;
+        } else {
+            return Ok(None);
         }
-        self.map.remove(name, key)
+        Ok(Some(before.saturating_sub(ledger.bytes())))
     }
 
     /// Rules W19 and W20, for a version that is being shed. A name of the first rules that has been written since is
@@ -334,6 +419,10 @@ impl Changes {
         let (count, file) = files.sample(&mut reader, position as u16)?;
         Ok((count, file.map_or(Ok(String::new()), |file| Ok(file.text()?.into()))?))
     }
+}
+
+fn has_latest_versions(project: ProjectId, name: &[u8]) -> bool {
+    name == section(project, Part::Files) || name == section(project, Part::Deleted)
 }
 
 /// Rule W19: what the version under this key counts, if the section is one of the project's.

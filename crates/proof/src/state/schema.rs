@@ -193,6 +193,8 @@ pub enum Note {
     Updates,
     /// In the catalog: each ring's lowest recent rate, and where it is moving to.
     Placing,
+    /// Whether the ring's last upkeep left some undone (rule X13).
+    Backlog,
 }
 
 impl Note {
@@ -326,6 +328,7 @@ mod tests {
             Spent(Hash([9; 32])),
             Updates,
             Placing,
+            Backlog,
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -355,6 +358,7 @@ mod tests {
                 Spent(_) => [&[24][..], &[9; 32]].concat(),
                 Updates => vec![25],
                 Placing => vec![26],
+                Backlog => vec![27],
             };
             assert_eq!(crate::encode(&note), pinned);
         }

@@ -392,6 +392,7 @@ fn state(pins: &mut Pins) {
         is_publishing: false,
         records: Default::default(),
         shared_bytes: 0,
+        correction: None,
         settings: SETTINGS,
         cap: Cap { bytes: Some(11), reserved: 12, order_expires: TIME },
         removal_attempt: 9,

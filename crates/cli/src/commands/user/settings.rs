@@ -121,9 +121,7 @@ pub async fn set(user_ctx: &UserCtx, args: &Set) -> Result<()> {
 
 /// The ledgers of a project's rings, added up.
 fn whole(parts: &[Certified<Ledger>]) -> Ledger {
-    let mut whole = parts[0].value;
-    parts[1..].iter().for_each(|part| whole.add(part));
-    whole
+    parts[0].value.plus(parts[1..].iter().map(|part| &part.value))
 }
 
 /// `parts` has a ledger for each of the project's rings.
@@ -193,12 +191,17 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
             "a removal has begun; the next save cancels it, unless it has been decided".into(),
         ));
     }
+    let is_settling = parts.iter().any(|part| part.correction.is_some_and(|it| it.is_shedding));
+    if is_settling {
+        rows.push(("split", "its rings are still dropping each other's files".into()));
+    }
     let json = json!({
         "name": name, "files": files, "live_bytes": live_bytes, "old_versions": old_versions, "old_bytes": old_bytes,
         "snapshots": snapshots.count, "pinned_versions": snapshots.pinned_versions, "pinned_bytes": snapshots.pinned_bytes,
         "record_bytes": record_bytes, "shared_bytes": shared_bytes, "used_bytes": whole(parts).bytes(),
         "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "cap": cap.bytes, "room": room,
         "versioning": versioning, "split_by_name": split_by_name, "in_step": in_step && caps_agree, "frozen": frozen,
+        "settling": is_settling,
     });
     Line { text: show::table(&rows), json }
 }
