@@ -1,10 +1,11 @@
-//! Rule W27: how the catalog adds and ends a person's devices. The other rings learn of both from its log.
+//! Rules W27 and W30: how the catalog adds and ends a person's devices. The other rings learn of both from its log.
 
 use keel_proof::catalog::{Record, User, device_key, devices_key, user_key};
+use keel_proof::charter::SignIn;
 use keel_proof::device::{
-    Device, DeviceInvitation, Devices, INVITATION_LIFETIME, MOST_EVER, MOST_LIVE, person_acting,
+    Device, DeviceInvitation, Devices, INVITATION_LIFETIME, MOST_EVER, MOST_LIVE, is_site_live, person_acting,
 };
-use keel_proof::group::Inviter;
+use keel_proof::group::{Group, Inviter, Membership};
 use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::propagation::News;
 use keel_proof::state::Note;
@@ -35,17 +36,51 @@ impl Execution {
         let DeviceInvitation { person, inviter, ticket, .. } = device.invitation;
         let key = device.key();
         require(self.is_new_key(&key)? && !self.is_spent(person, key)?, Refusal::Denied)?;
-        let is_invited = person_acting(inviter, |key| self.record(key))? == Some(person);
+        let enrolment = match device.sign_in() {
+            Some(sign_in) => self.enrolment_by(sign_in, person)?,
+            None => Vec::new(),
+        };
+        let is_invited =
+            device.sign_in().is_some() || person_acting(inviter, |key| self.record(key))? == Some(person);
         require(is_invited && !self.is_spent(person, ticket)?, Refusal::Outdated)?;
         require(self.is_in_time(&device.invitation), Refusal::Outdated)?;
         let mut devices = self.devices_of(person)?;
+        if let Some(SignIn { charter, .. }) = device.sign_in() {
+            // Nobody has the key that names her.
+            devices.live.remove(&person);
+            devices.sponsor = Some(charter.group_key());
+        }
         require(devices.live.len() < MOST_LIVE && devices.added < MOST_EVER, Refusal::Quota)?;
+        if let Some(site) = device.site(devices.sites.get(&inviter).copied()) {
+            // The site that the record names must be the one that the key ends with.
+            let is_named = device.site(None).is_none_or(|named| named == site);
+            require(is_named && self.is_site_live(&site)?, Refusal::Denied)?;
+            devices.sites.insert(key, site);
+        }
 
+        enrolment.iter().try_for_each(|record| self.publish(id, request, record))?;
         devices.live.insert(key);
         devices.added += 1;
         self.state.set_note(Note::spent(person, ticket), &true)?;
         self.publish(id, request, &Record::Devices(devices))?;
         self.publish(id, request, &Record::Device(device.clone().into()))
+    }
+
+    /// Refuses unless the site is a manager of its lab's group. For a new person, returns the records that put her in it.
+    fn enrolment_by(&self, sign_in: &SignIn, person: PublicKey) -> Step<Vec<Record>> {
+        let SignIn { charter, name, .. } = sign_in;
+        let group = self.managed_group(Inviter { group: charter.group_key(), manager: charter.site })?;
+        if !self.is_new_key(&person)? {
+            require(self.is_enrolled(&person)?, Refusal::Denied)?;
+            return Ok(Vec::new());
+        }
+        require(group.check_invitee(name).is_ok(), Refusal::Invalid)?;
+        let invitations = group.invitations.checked_sub(1).ok_or(Refusal::Quota)?;
+        Ok(vec![
+            Record::Membership(Membership { group: group.key(), user: person, is_member: true }),
+            Record::Group(Group { invitations, ..group }),
+            Record::User(User { key: person, name: name.clone(), revoked: false }),
+        ])
     }
 
     /// Ends one of the author's own devices, but not her last. It may be asked for again.
@@ -54,6 +89,7 @@ impl Execution {
         let mut devices = self.devices_of(person)?;
         if devices.live.remove(&key) {
             require(!devices.live.is_empty(), Refusal::Invalid)?;
+            devices.sites.remove(&key);
             let path = format!("ended/{key}");
             self.state.add_news(self.rules.committee.epoch, &path, &News::DeviceEnded { person, key })?;
         } else if self.is_new_key(&key)? && !self.is_spent(person, key)? {
@@ -84,10 +120,19 @@ impl Execution {
     }
 
     fn devices_of(&self, person: PublicKey) -> Step<Devices> {
-        match self.record(&devices_key(&person))? {
-            Some(Record::Devices(devices)) => Ok(devices),
-            _ => Ok(Devices::first_of(person)),
+        let Some(Record::Devices(mut devices)) = self.record(&devices_key(&person))? else {
+            return Ok(Devices::first_of(person));
+        };
+        for site in devices.all_sites() {
+            if !self.is_site_live(&site)? {
+                devices.end_with(site);
+            }
         }
+        Ok(devices)
+    }
+
+    fn is_site_live(&self, site: &PublicKey) -> Step<bool> {
+        Ok(is_site_live(site, self.record(&user_key(site))?, self.record(&devices_key(site))?))
     }
 
     fn is_spent(&self, person: PublicKey, key: PublicKey) -> Step<bool> {

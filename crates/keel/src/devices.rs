@@ -1,8 +1,9 @@
 //! A person's devices: each has a key of its own, and all have her rights.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use keel_client::{Error as Cause, LiveDevice, Recency, printable};
 use keel_proof::device::DeviceInvitation;
-use keel_proof::{EpochChange, PublicKey, Refusal, SecretKey};
+use keel_proof::{DirectoryFile, Document, EpochChange, PublicKey, Refusal, SiteId};
 
 use crate::raw::require_all_rings;
 use crate::{Error, Keel, Result};
@@ -10,15 +11,36 @@ use crate::{Error, Keel, Result};
 /// The fewest digits of a key that name a device.
 const SHORTEST_KEY: usize = 8;
 
-/// What another machine needs in order to become one of this person's devices.
-#[non_exhaustive]
-pub struct InvitedDevice {
-    /// Whose device it will be, and until when it can join.
-    pub invitation: DeviceInvitation,
-    /// The secret with which it joins, once.
-    pub ticket: SecretKey,
+/// What another machine needs in order to become one of this person's devices, but for the ticket's secret.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Welcome {
+    /// The cluster.
+    pub directory_file: DirectoryFile,
     /// The catalog's epoch chain, so that it never trusts members that have been replaced.
     pub catalog: Vec<EpochChange>,
+    /// Where the inviter works from.
+    pub site: SiteId,
+    /// Whose device it will be, and until when it can join.
+    pub invitation: DeviceInvitation,
+}
+
+/// The file that `keel device invite` writes.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct DeviceInvite {
+    /// All that is not secret.
+    pub welcome: Welcome,
+    /// The seed of the secret with which a device joins, once.
+    pub ticket: [u8; 32],
+}
+
+impl Document for Welcome {
+    const KIND: &'static str = "device-welcome";
+    const FORMAT: u32 = 1;
+}
+
+impl Document for DeviceInvite {
+    const KIND: &'static str = "device-invite";
+    const FORMAT: u32 = 1;
 }
 
 impl Keel {
@@ -38,15 +60,25 @@ impl Keel {
     }
 
     /// Invites one more device. Whoever has the result can become this user, once, within an hour.
-    pub async fn invite_device(&self) -> Result<InvitedDevice> {
+    pub async fn invite_device(&self) -> Result<DeviceInvite> {
+        let ticket = keel_net::random_key();
+        Ok(DeviceInvite { welcome: self.welcome(ticket.public()).await?, ticket: ticket.seed() })
+    }
+
+    /// As [`Self::invite_device`], for a machine that has made the ticket itself.
+    pub async fn welcome(&self, ticket: PublicKey) -> Result<Welcome> {
         let user = &self.0.user;
         let check =
             async { tokio::try_join!(user.enrolment(Recency::Fresh), user.client().refresh_layout()) };
         if self.0.remembering(check).await?.0.is_none_or(|it| it.revoked) {
             return Err(not_live());
         }
-        let (invitation, ticket) = user.invite_device();
-        Ok(InvitedDevice { invitation, ticket, catalog: user.client().catalog_epoch_changes() })
+        Ok(Welcome {
+            directory_file: self.directory().directory_file(),
+            catalog: user.client().catalog_epoch_changes(),
+            site: self.site(),
+            invitation: user.invite_ticket(self.person(), ticket),
+        })
     }
 
     /// The key of the user's device that has this name, or whose key begins so. A whole key may be of one that has ended.

@@ -53,12 +53,13 @@ mod retention;
 mod saving;
 mod share_links;
 mod shown;
+mod sites;
 mod writer;
 
 pub use address::{Address, SCHEME};
 pub use bytes::Bytes;
 pub use changes::{Changes, Since};
-pub use devices::InvitedDevice;
+pub use devices::{DeviceInvite, Welcome};
 pub use entry::{Entry, Target};
 pub use error::{Error, ErrorKind, Result};
 pub use groups::{Group, Invited, Removed};

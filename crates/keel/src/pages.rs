@@ -43,7 +43,8 @@ impl Pages {
         self.next_of(Lister::PART_ITEMS).await
     }
 
-    pub(crate) async fn next_of(&mut self, wanted: usize) -> Result<Option<Vec<Listed>>> {
+    /// As [`Self::next`], with about this many at most.
+    pub async fn next_of(&mut self, wanted: usize) -> Result<Option<Vec<Listed>>> {
         // A page that is dropped, or not remembered, must be read again.
         let mut lister = self.lister.clone();
         let items = self.keel.remembering(lister.next_of(wanted)).await?;

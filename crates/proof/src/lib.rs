@@ -34,7 +34,7 @@ pub use cluster::order::{
 pub use cluster::placement::Placement;
 pub use cluster::proven_layout::{LayoutProof, ProvenLayout};
 pub use cluster::proven_order::{FoundingSummary, ProvenOrder};
-pub use cluster::{balance, catalog, device, group, reconciliation};
+pub use cluster::{balance, catalog, charter, device, group, reconciliation};
 pub use consensus::committee::{Anchor, Committee, Endorsement, Member, VotingKeys};
 pub use consensus::cut::Cut;
 pub use consensus::epoch_chain::{EpochChain, EpochChange};

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
-use keel_proof::catalog::{Record, device_key, devices_key};
-use keel_proof::device::{Device, DeviceInvitation, Devices, INVITATION_LIFETIME};
-use keel_proof::{Key, Op, ProjectId, PublicKey, SecretKey, Time};
+use keel_proof::catalog::{Record, device_key, devices_key, user_key};
+use keel_proof::device::{Device, DeviceInvitation, Devices, INVITATION_LIFETIME, is_site_live};
+use keel_proof::{Key, Op, ProjectId, PublicKey, Time};
 
 use super::groups::MissedRings;
 use super::settings::Grant;
@@ -45,13 +45,11 @@ impl User {
         project.knows_as(self.person, self.key())
     }
 
-    /// Signs an invitation for one more device of this person, and returns it with its ticket.
-    pub fn invite_device(&self) -> (DeviceInvitation, SecretKey) {
-        let ticket = keel_net::random_key();
+    /// Signs an invitation for whoever has this ticket's secret. Only a site can invite a device of another person.
+    pub fn invite_ticket(&self, person: PublicKey, ticket: PublicKey) -> DeviceInvitation {
         let cluster = self.client.directory().cluster;
         let expires = keel_net::now() + INVITATION_LIFETIME;
-        let secret = self.session.secret();
-        (DeviceInvitation::new(cluster, self.person, secret, ticket.public(), expires), ticket)
+        DeviceInvitation::new(cluster, person, self.session.secret(), ticket, expires)
     }
 
     /// Has the catalog add this device, unless it has, and tells every ring.
@@ -96,10 +94,19 @@ impl User {
     }
 
     pub async fn devices_of(&self, person: PublicKey, recency: Recency) -> Result<Devices, Error> {
-        match self.record(devices_key(&person), recency).await? {
-            Some(Record::Devices(devices)) => Ok(devices),
-            _ => Ok(Devices::first_of(person)),
+        let Some(Record::Devices(mut devices)) = self.record(devices_key(&person), recency).await? else {
+            return Ok(Devices::first_of(person));
+        };
+        for site in devices.all_sites() {
+            let (user, its_devices) = tokio::try_join!(
+                self.record(user_key(&site), recency),
+                self.record(devices_key(&site), recency)
+            )?;
+            if !is_site_live(&site, user, its_devices) {
+                devices.end_with(site);
+            }
         }
+        Ok(devices)
     }
 
     /// A person's live devices, oldest first.

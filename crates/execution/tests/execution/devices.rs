@@ -1,9 +1,11 @@
-//! Rule W27: a person's devices.
+//! Rules W27 and W30: a person's devices, and those that a lab's site holds.
 
 use std::time::Duration;
 
 use keel_proof::catalog::{Project, Record};
-use keel_proof::device::{Device, DeviceInvitation, INVITATION_LIFETIME, MOST_LIVE};
+use keel_proof::charter::{Charter, SignIn};
+use keel_proof::device::{Device, DeviceInvitation, Host, INVITATION_LIFETIME, MOST_LIVE};
+use keel_proof::group::Group;
 use keel_proof::propagation::News;
 use keel_proof::reconciliation::{Register, Registered};
 use keel_proof::*;
@@ -195,4 +197,105 @@ fn w27_a_device_that_a_recovery_lost_has_no_right_until_it_adds_itself_again() {
     // DV8. Whoever finds the used invitation later gains nothing by the recovery.
     recovered.wait(2 * INVITATION_LIFETIME);
     assert_eq!(recovered.admit(catalog.device_by_ticket(OWNER, OWNER, 200, 1000 + PHONE)), OUTDATED);
+}
+
+const SITE: u32 = 110;
+const NEXT_SITE: u32 = 111;
+const LAB: u32 = 112;
+const HELD: u32 = 113;
+const ADA: Hash = Hash([1; 32]);
+
+fn lab(invitations: u32) -> Record {
+    Record::Group(Group { name: "lab".into(), managers: [SITE, NEXT_SITE].map(public).into(), invitations })
+}
+
+impl Ring {
+    fn charter(&self, lab: u32, site: u32) -> Charter {
+        Charter::new(self.rules.committee.cluster, &key(lab), "lab".into(), public(site))
+    }
+
+    fn hosted(&self, person: PublicKey, inviter: u32, new: u32, host: Option<Host>) -> Device {
+        let (cluster, expires) = (self.rules.committee.cluster, self.time + INVITATION_LIFETIME);
+        let invitation = DeviceInvitation::new(cluster, person, &key(inviter), public(1000 + new), expires);
+        Device::hosted(invitation, &key(1000 + new), &key(new), "label".into(), host)
+    }
+
+    fn signed_in(&self, site: u32, account: Hash, new: u32) -> Device {
+        let charter = self.charter(LAB, site);
+        self.hosted(charter.person(account), site, new, signs_in(charter, account))
+    }
+}
+
+fn signs_in(charter: Charter, account: Hash) -> Option<Host> {
+    Some(Host::SignsIn(SignIn { charter, account, name: "ada@lab".into() }.into()))
+}
+
+/// The site has enrolled Ada, who is an owner of the project. The lab may enrol nobody more.
+fn with_ada() -> (Ring, Ring, PublicKey) {
+    let (mut catalog, mut ring) = (Ring::catalog(), Ring::with_project());
+    assert_eq!(catalog.publish(&[(0, user(SITE, false)), (0, user(NEXT_SITE, false)), (0, lab(1))]), DONE);
+    assert_eq!(catalog.admit(catalog.signed_in(SITE, ADA, HELD)), DONE);
+    let ada = catalog.charter(LAB, SITE).person(ADA);
+    assert_eq!(ring.run(OWNER, file(""), Op::Share { grants: vec![(ada, Some(Right::Own))] }), DONE);
+    ring.read_all_news_of(&catalog);
+    assert_eq!(ring.rights(project().id, [HELD, SITE]), [Some(Right::Own), None]);
+    (catalog, ring, ada)
+}
+
+#[test]
+fn w30_revoking_a_site_ends_all_that_it_let_in_and_the_next_site_finds_the_same_people() {
+    let (mut catalog, mut ring, ada) = with_ada();
+    assert_eq!(catalog.admit(catalog.hosted(ada, HELD, LAPTOP, None)), DONE);
+    assert_eq!(catalog.admit(catalog.hosted(ada, LAPTOP, THIEF, None)), DONE);
+    let escape = catalog.hosted(ada, THIEF, 200, Some(Host::Invited(public(NEXT_SITE))));
+    assert_eq!(catalog.admit(escape.clone()), DENIED);
+    let mut state = catalog.tip.state.change();
+    state.add_news(Epoch(0), "stolen", &News::Device(escape.into())).unwrap();
+    catalog.set_state(state.finish().unwrap());
+    // The owner has a key of her own, and lets the site hold a second.
+    assert_eq!(
+        catalog.admit(catalog.hosted(public(OWNER), OWNER, PHONE, Some(Host::Invited(public(SITE))))),
+        DONE
+    );
+    ring.read_all_news_of(&catalog);
+    assert_eq!(ring.rights(project().id, [HELD, LAPTOP, THIEF, PHONE]), [Some(Right::Own); 4]);
+
+    assert_eq!(catalog.publish(&[(1, user(SITE, true))]), DONE);
+    assert_eq!([catalog.end(THIEF, HELD), catalog.end(OWNER, OWNER)], [DENIED, INVALID]);
+    assert_eq!(catalog.admit(catalog.hosted(ada, THIEF, 201, None)), OUTDATED);
+    assert_eq!(catalog.admit(catalog.signed_in(SITE, ADA, 202)), DENIED);
+    assert_eq!(catalog.admit(catalog.signed_in(NEXT_SITE, ADA, 203)), DONE);
+    ring.read_all_news_of(&catalog);
+    assert_eq!(ring.rights(project().id, [HELD, LAPTOP, THIEF, PHONE, 200]), [None; 5]);
+    assert_eq!(ring.rights(project().id, [OWNER, 203]), [Some(Right::Own); 2]);
+}
+
+#[test]
+fn w30_a_site_needs_its_labs_charter_its_groups_office_and_an_allowance() {
+    let (mut catalog, mut ring, ada) = with_ada();
+    assert_eq!(
+        catalog.admit(catalog.signed_in(SITE, Hash([2; 32]), PHONE)),
+        Outcome::Refused(Refusal::Quota)
+    );
+    assert_eq!(catalog.admit(catalog.signed_in(GUEST, ADA, PHONE)), DENIED);
+
+    let unsigned = Charter { lab: public(LAB), ..catalog.charter(THIEF, NEXT_SITE) };
+    let forgeries = [
+        (ada, unsigned),
+        (ada, catalog.charter(THIEF, NEXT_SITE)),
+        (ada, catalog.charter(LAB, SITE)),
+        (public(OWNER), catalog.charter(LAB, NEXT_SITE)),
+    ];
+    for (new, (person, charter)) in (200..).zip(forgeries) {
+        let device = catalog.hosted(person, NEXT_SITE, new, signs_in(charter, ADA));
+        assert_eq!(catalog.admit(device.clone()), INVALID);
+        let mut state = catalog.tip.state.change();
+        state.add_news(Epoch(0), &format!("stolen/{new}"), &News::Device(device.into())).unwrap();
+        catalog.set_state(state.finish().unwrap());
+    }
+    ring.read_all_news_of(&catalog);
+    assert_eq!(ring.rights(project().id, [200, 201, 202, 203]), [None; 4]);
+
+    assert_eq!(catalog.run(NEXT_SITE, Key::new(ProjectId::CATALOG, ""), Op::EndPerson(ada)), DONE);
+    assert_eq!(catalog.admit(catalog.signed_in(SITE, ADA, PHONE)), DENIED);
 }

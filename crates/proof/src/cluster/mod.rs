@@ -3,6 +3,7 @@
 
 pub mod balance;
 pub mod catalog;
+pub mod charter;
 mod decision;
 pub(crate) mod delegation;
 pub mod device;

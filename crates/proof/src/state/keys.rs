@@ -27,6 +27,14 @@ pub(super) struct KnownDevice {
     person: PublicKey,
     /// The catalog's epoch that last showed it to the ring. `None` once it has ended, which is for good.
     shown_in: Option<Epoch>,
+    /// The site with which it ends (rule W30).
+    site: Option<PublicKey>,
+}
+
+impl KnownKey {
+    fn site(self) -> Option<PublicKey> {
+        if let Self::Device(device) = self { device.site } else { None }
+    }
 }
 
 impl BorshSerialize for KnownKey {
@@ -52,14 +60,20 @@ pub(super) fn acts_as(
     project: ProjectId,
     key: &PublicKey,
 ) -> Lookup<Option<PublicKey>> {
-    let (person, shown_in) = match map.entry(KEYS, &key.0)? {
+    let (person, shown_in, site) = match map.entry(KEYS, &key.0)? {
         None => return Ok(Some(*key)),
-        Some(KnownKey::Device(KnownDevice { person, shown_in: Some(epoch) })) => (person, epoch),
+        Some(KnownKey::Device(KnownDevice { person, shown_in: Some(epoch), site })) => (person, epoch, site),
         Some(_) => return Ok(None),
     };
     // Rule W11: she could neither see nor end a device that a recovery of the catalog has lost.
     let is_lost = map.entry(WATERMARKS, MEMBERS_SINCE)? > Some(shown_in);
     if is_lost || map.entry(KEYS, &person.0)? == Some(KnownKey::Revoked) {
+        return Ok(None);
+    }
+    // A site's key is a first key, so it has an entry only once it is revoked or has ended.
+    if let Some(site) = site
+        && map.entry::<KnownKey>(KEYS, &site.0)?.is_some()
+    {
         return Ok(None);
     }
     Ok(Some(project.knows_as(person, *key)))
@@ -119,23 +133,29 @@ impl Changes {
         if self.known_key(key)? == Some(KnownKey::Revoked) {
             return Ok(());
         }
-        self.map.insert(KEYS, &key.0, &KnownKey::Device(KnownDevice { person, shown_in: None }))
+        self.map.insert(KEYS, &key.0, &KnownKey::Device(KnownDevice { person, shown_in: None, site: None }))
     }
 
-    /// Takes in a device whose signatures have been checked. ⚠ A new one counts only if its inviter acts for its person.
+    /// Takes in a device whose signatures have been checked. ⚠ A new one counts only if its inviter acts for its person,
+    /// or has her lab's charter.
     pub fn learn_device(&mut self, device: &Device, shown_in: Epoch) -> Lookup<()> {
         let person = device.person();
-        let counts = match self.known_key(&device.key())? {
+        let known = self.known_key(&device.key())?;
+        let counts = match known {
+            None if device.sign_in().is_some() => true,
             None => acts_as(&mut &self.map, ProjectId::CATALOG, &device.invitation.inviter)? == Some(person),
             Some(KnownKey::Device(known)) => known.person == person && known.shown_in.is_some(),
             Some(KnownKey::Revoked) => false,
         };
         if !counts {
             // A private project may have given the key a right of its own, which must not outlast its person's.
-            let is_new = self.known_key(&device.key())?.is_none();
-            return if is_new { self.end_device(person, &device.key()) } else { Ok(()) };
+            return if known.is_none() { self.end_device(person, &device.key()) } else { Ok(()) };
         }
-        let known = KnownDevice { person, shown_in: Some(shown_in) };
+        let site = match known {
+            Some(known) => known.site(),
+            None => device.site(self.known_key(&device.invitation.inviter)?.and_then(KnownKey::site)),
+        };
+        let known = KnownDevice { person, shown_in: Some(shown_in), site };
         self.map.insert(KEYS, &device.key().0, &KnownKey::Device(known))
     }
 }

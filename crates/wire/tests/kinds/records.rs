@@ -25,7 +25,10 @@ const MEMBERSHIP: Membership = Membership { group: PublicKey([7; 32]), user: USE
 fn device() -> Box<Device> {
     let invitation =
         DeviceInvitation { person: USER, inviter: USER, ticket: USER, expires: TIME, signature: SIGNATURE };
-    Box::new(Device { invitation, offer: OFFER, label: "label".into(), signature: SIGNATURE })
+    let charter = charter::Charter { lab: USER, group: "lab".into(), site: USER, signature: SIGNATURE };
+    let sign_in = charter::SignIn { charter, account: Hash([7; 32]), name: "ada@lab".into() };
+    let host = Some(device::Host::SignsIn(sign_in.into()));
+    Box::new(Device { invitation, offer: OFFER, label: "label".into(), host, signature: SIGNATURE })
 }
 
 pub fn pin(pins: &mut Pins) {
@@ -494,7 +497,13 @@ fn administration(pins: &mut Pins) {
         Record::PrivateByDefault(true),
         Record::Reconciled(Reconciled { passed_over: [RING].into() }),
         Record::Device(device()),
-        Record::Devices(Devices { person: USER, live: [USER].into(), added: 1, sponsor: Some(USER) }),
+        Record::Devices(Devices {
+            person: USER,
+            live: [USER].into(),
+            added: 1,
+            sponsor: Some(USER),
+            sites: [(USER, USER)].into(),
+        }),
     ]);
     let to = vec![NextMember { server: SERVER, site: SITE, identity: USER }];
     pins.variants([

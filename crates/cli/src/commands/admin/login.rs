@@ -5,6 +5,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use keel::DeviceInvite;
 use keel_admin::Invite;
 use keel_client::{Error, Profile, Recency, tidy_name};
 use keel_proof::device::{Device, LABEL_BYTES, MOST_EVER, MOST_LIVE};
@@ -12,7 +13,6 @@ use keel_proof::{DirectoryFile, Document, EpochChange, Refusal, RingId, SecretKe
 
 use crate::commands::files;
 use crate::commands::user::Options;
-use crate::commands::user::device::DeviceInvite;
 use crate::commands::user::exit::usage;
 use crate::commands::user::show::printable;
 use crate::commands::user::user_ctx::site_named;
@@ -130,15 +130,17 @@ fn restore(backup: &KeyBackup, options: &Options) -> Result<()> {
 }
 
 /// Adds the profile's key to the person who wrote the invitation. It is safe to do again.
-async fn join(invite: &DeviceInvite, label: &str, options: &Options) -> Result<()> {
+async fn join(
+    DeviceInvite { welcome: invite, ticket }: &DeviceInvite,
+    label: &str,
+    options: &Options,
+) -> Result<()> {
     let profile = pin(&invite.directory_file, Some(invite.site), None, options)?;
     let user = profile.connect()?;
     user.client().follow(RingId::CATALOG, &invite.catalog).context("the invitation is damaged")?;
     let device = match user.device(user.key(), Recency::Fresh).await? {
         Some(added) if added.invitation == invite.invitation => added,
-        _ => {
-            Device::new(invite.invitation, &SecretKey::from_seed(invite.ticket), profile.key(), label.into())
-        }
+        _ => Device::new(invite.invitation, &SecretKey::from_seed(*ticket), profile.key(), label.into()),
     };
     let added = user.add_device(&device).await;
     let folder = profile.folder().display();

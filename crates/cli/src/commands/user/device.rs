@@ -3,10 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use borsh::{BorshDeserialize, BorshSerialize};
-use keel::{InvitedDevice, LiveDevice};
-use keel_proof::device::DeviceInvitation;
-use keel_proof::{DirectoryFile, Document, EpochChange, SiteId};
+use keel::{DeviceInvite, LiveDevice};
+use keel_proof::Document;
 use serde_json::json;
 
 use super::consent::{Consent, Script};
@@ -39,21 +37,6 @@ its recovery key, or another owner."
     },
 }
 
-/// All that a new profile needs in order to become a device of the person who wrote this.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct DeviceInvite {
-    pub directory_file: DirectoryFile,
-    pub catalog: Vec<EpochChange>,
-    pub site: SiteId,
-    pub invitation: DeviceInvitation,
-    pub ticket: [u8; 32],
-}
-
-impl Document for DeviceInvite {
-    const KIND: &'static str = "device-invite";
-    const FORMAT: u32 = 1;
-}
-
 pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
     match command {
         Command::Invite { out } => invite(user_ctx, out).await,
@@ -68,13 +51,10 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
 async fn invite(user_ctx: &UserCtx, file: &std::path::Path) -> Result<()> {
     let keel = &user_ctx.keel;
     files::require_replaceable(file, &[DeviceInvite::KIND])?;
-    let InvitedDevice { invitation, ticket, catalog, .. } = keel.invite_device().await?;
-    let directory_file = keel.directory().directory_file();
-    let invite =
-        DeviceInvite { directory_file, catalog, site: keel.site(), invitation, ticket: ticket.seed() };
+    let invite = keel.invite_device().await?;
     files::write(file, &invite.to_text())?;
     let file = file.display().to_string();
-    let expires = date(invitation.expires);
+    let expires = date(invite.welcome.invitation.expires);
     user_ctx.show([Line {
         text: format!(
             "Take {file} to your other machine privately, and run `keel login --device NAME {file}` there. It works \
