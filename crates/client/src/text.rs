@@ -22,8 +22,12 @@ pub fn tidy_name(name: &str) -> String {
 
 /// Whether people would take these for one name: they differ at most in case, spaces or Unicode form.
 pub fn are_twins(one: &str, other: &str) -> bool {
-    let folded = |name| tidy_name(&ComposingNormalizerBorrowed::new_nfkc().normalize(name)).to_lowercase();
-    folded(one) == folded(other)
+    folded_name(one) == folded_name(other)
+}
+
+/// What two names have in common if they [are twins](are_twins).
+pub fn folded_name(name: &str) -> String {
+    tidy_name(&ComposingNormalizerBorrowed::new_nfkc().normalize(name)).to_lowercase()
 }
 
 /// The joiners U+200C and U+200D are left out, because Persian, Indic scripts and emoji need them.

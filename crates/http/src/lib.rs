@@ -8,9 +8,9 @@ mod secret;
 mod tls;
 
 pub use budget::{Budget, FREE_BYTES, Part, Share};
-pub use listener::{Listener, keep_connection};
+pub use listener::{Listener, Peer, keep_connection, keep_connection_within};
 pub use options::{Options, cannot_serve};
-pub use secret::{new_secret, renew_secret, secret};
+pub use secret::{new_secret, secret};
 pub use tls::Tls;
 
 type AnyError = Box<dyn std::error::Error + Send + Sync>;

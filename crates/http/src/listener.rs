@@ -1,6 +1,7 @@
 //! Accepts HTTP/1.1 connections, with or without TLS, and bounds their number and their idle time.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hyper::body::{Body, Incoming};
@@ -12,6 +13,7 @@ use keel_client::Error;
 use keel_net::{Claim, Places};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::AnyError;
 use crate::tls::{Renewing, Tls};
@@ -36,7 +38,17 @@ pub struct Listener {
     tls: Option<Renewing>,
     url: String,
     port: u16,
+    connections: usize,
+    buffer_bytes: usize,
 }
+
+/// The address that a request comes from, among its extensions.
+#[derive(Clone, Copy)]
+pub struct Peer(pub IpAddr);
+
+/// One connection's part of a user's allowance.
+#[derive(Clone, Default)]
+struct Kept(Arc<OnceLock<OwnedSemaphorePermit>>);
 
 impl Listener {
     /// Starts to listen. It must be called within a tokio runtime.
@@ -48,9 +60,21 @@ impl Listener {
             socket.set_nonblocking(true)?;
             let bound = socket.local_addr()?;
             let (url, port) = (format!("{scheme}://{bound}"), bound.port());
-            Ok(Self { socket: TcpListener::from_std(socket)?, tls, url, port })
+            Ok(Self {
+                socket: TcpListener::from_std(socket)?,
+                tls,
+                url,
+                port,
+                connections: CONNECTIONS,
+                buffer_bytes: BUFFER_BYTES,
+            })
         };
         bind().map_err(Error::io(format!("cannot listen on {address}")))
+    }
+
+    /// The same listener, with other limits than the usual on its connections and on the buffers of each.
+    pub fn with_limits(self, connections: usize, buffer_bytes: usize) -> Self {
+        Self { connections, buffer_bytes, ..self }
     }
 
     /// The listener's URL, with the port that was bound and with no path.
@@ -70,10 +94,13 @@ impl Listener {
         B: Body<Data: Send, Error: Into<AnyError>> + Send + 'static,
     {
         let mut http = hyper::server::conn::http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_headers(256).max_buf_size(BUFFER_BYTES);
-        let mut places = Places::new(CONNECTIONS, PROTECTED_FOR);
+        http.timer(TokioTimer::new())
+            .header_read_timeout(IDLE)
+            .max_headers(256)
+            .max_buf_size(self.buffer_bytes);
+        let mut places = Places::new(self.connections, PROTECTED_FOR);
         loop {
-            let Ok((mut stream, _)) = self.socket.accept().await else {
+            let Ok((mut stream, peer)) = self.socket.accept().await else {
                 // The likely cause is a lack of file descriptors, so wait for some to be freed.
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 continue;
@@ -86,8 +113,11 @@ impl Listener {
                 (self.tls.as_mut().map(Renewing::acceptor), http.clone(), service.clone());
             let place = places.take().await;
             let claim = place.claim();
+            let kept = Kept::default();
             let service = service_fn(move |mut request: Request<Incoming>| {
                 request.extensions_mut().insert(claim.clone());
+                request.extensions_mut().insert(kept.clone());
+                request.extensions_mut().insert(Peer(peer.ip()));
                 service.call(request)
             });
             tokio::spawn(place.hold(async move {
@@ -118,4 +148,15 @@ async fn linger(mut stream: TcpStream) {
 /// a user's credentials.
 pub fn keep_connection(request: &Extensions) {
     request.get::<Claim>().into_iter().for_each(Claim::keep);
+}
+
+/// As [`keep_connection`], if the user's allowance has a permit left. The connection holds that until it closes.
+pub fn keep_connection_within(request: &Extensions, allowance: &Arc<Semaphore>) {
+    if let Some(Kept(kept)) = request.get()
+        && kept.get().is_none()
+        && let Ok(permit) = Arc::clone(allowance).try_acquire_owned()
+    {
+        _ = kept.set(permit);
+        keep_connection(request);
+    }
 }

@@ -19,17 +19,6 @@ pub fn secret(folder: &Path, file_name: &str) -> Result<String, Error> {
     read_or_make(folder, &path).map_err(Error::io(format!("cannot use {}", path.display())))
 }
 
-/// Replaces the secret in this file of a profile's folder.
-pub fn renew_secret(folder: &Path, file_name: &str) -> Result<String, Error> {
-    let path = folder.join(file_name);
-    let renew = || {
-        std::fs::remove_file(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) })?;
-        std::fs::File::open(folder)?.sync_all()?;
-        read_or_make(folder, &path)
-    };
-    renew().map_err(Error::io(format!("cannot replace {}", path.display())))
-}
-
 /// The file is never overwritten, so two programs that start at once get the same secret.
 fn read_or_make(folder: &Path, path: &Path) -> io::Result<String> {
     if !path.exists() {

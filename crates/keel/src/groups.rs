@@ -100,6 +100,19 @@ impl Group {
         Ok((members, invited))
     }
 
+    /// The key of one of its managers, by name or key.
+    pub async fn manager_named(&self, who: &str) -> Result<PublicKey> {
+        let key = self.keel.0.remembering(self.keel.0.user.key_named(who)).await?;
+        if !self.record.managers.contains(&key) {
+            let group = &self.record.name;
+            return Err(Error::not_found(format!(
+                "{} is not a manager of @{group}; the administrators appoint one with `keel admin group {group} --manager`",
+                printable(who)
+            )));
+        }
+        Ok(key)
+    }
+
     /// Adds an enrolled user, by name or key, and returns her key. Only a manager may.
     pub async fn add(&self, who: &str) -> Result<PublicKey> {
         let add = async {

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::Stream;
-pub use keel_client::Profile;
 use keel_client::{Attributes, Error, FloorStore, Kind, Md5, Pick, Recency, Staged, User};
+pub use keel_client::{Error as Cause, PrivacyError, Profile, is_named_like_a_lease, is_plain_path};
 use keel_proof::content::{CHUNK_BYTES, Content};
 use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, SecretKey, Version};
 use tokio::io::AsyncRead;

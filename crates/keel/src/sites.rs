@@ -1,6 +1,8 @@
 //! What a lab's web site does for the people whom it signs in (rule W30).
 
-use keel_client::{Error as Cause, Recency, are_twins};
+use std::collections::BTreeSet;
+
+use keel_client::{Error as Cause, Recency, folded_name};
 use keel_proof::catalog::{self, Record, user_key};
 use keel_proof::charter::SignIn;
 use keel_proof::device::{Device, Host, MOST_EVER, MOST_LIVE};
@@ -17,14 +19,15 @@ impl Keel {
         }
     }
 
-    /// The first of these names that nobody is enrolled or invited under, nor under one that looks the same.
-    pub async fn first_free_name(&self, names: impl IntoIterator<Item = String>) -> Result<Option<String>> {
+    /// Those of these names that nobody is enrolled or invited under, nor under one that looks the same.
+    pub async fn free_names(&self, mut names: Vec<String>) -> Result<Vec<String>> {
         let user = &self.0.user;
         let (enrolled, invited) =
             tokio::try_join!(user.client().users(Recency::Fresh), user.open_invitations(Recency::Fresh))?;
         let enrolled = enrolled.iter().filter(|it| !it.revoked).map(|it| &*it.name);
-        let taken = Vec::from_iter(enrolled.chain(invited.iter().map(|it| &*it.name)));
-        Ok(names.into_iter().find(|name| !taken.iter().any(|other| are_twins(other, name))))
+        let taken = BTreeSet::from_iter(enrolled.chain(invited.iter().map(|it| &*it.name)).map(folded_name));
+        names.retain(|name| !taken.contains(&folded_name(name)));
+        Ok(names)
     }
 
     /// The record of a key that this user's site is to hold, for someone who has signed in there.

@@ -253,6 +253,12 @@ addEventListener("submit", (event) => {
   else if (form.method === "post") sentForms.add(form);
 });
 
+// A form cannot send a file's text as an ordinary field.
+for (const picker of document.querySelectorAll("[data-fills]")) {
+  const field = document.getElementById(picker.dataset.fills);
+  picker.addEventListener("change", async () => (field.value = (await picker.files[0]?.text()) ?? ""));
+}
+
 showLocalTimes(document);
 const [panel, pause, warning] = ["uploads", "pause", "outdated"].map((id) => document.getElementById(id));
 if (panel) acceptUploads(new Uploads(panel));

@@ -1,18 +1,21 @@
 //! One user of the site, and the project or file that a request of theirs names.
 
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use keel::{Certified, IdentityKind, Keel, Project, Version, VersionNumber};
-use keel_http::Budget;
-use keel_proof::Right;
+use keel::raw::{Handle, Profile};
+use keel::{Certified, IdentityKind, Keel, Project, Version, VersionNumber, Welcome};
+use keel_http::{Budget, Options};
 use keel_proof::limits::PATH_BYTES;
+use keel_proof::{Document, PublicKey, Right};
+use parking_lot::Mutex;
 use serde::Deserialize;
 
-use super::credentials::Credentials;
+use crate::bounds::Turns;
 use crate::failure::{Failure, Result};
 use crate::links::{Links, ProjectLinks};
 use keel_admin::monitor::Monitor;
@@ -20,10 +23,33 @@ use keel_admin::monitor::Monitor;
 /// The pause before the catalog is asked again for the user's name.
 const NAME_PAUSE: Duration = Duration::from_secs(5);
 
+/// What all the accounts of one site share.
+#[derive(Clone)]
+pub struct Host {
+    /// The site's own user, on whose connections all accounts run.
+    pub handle: Handle,
+    pub monitor: Arc<Monitor>,
+    budget: Budget,
+    turns: Arc<Turns>,
+}
+
+/// What an account at a lab's site has beside one at a user's own.
+pub struct Terms {
+    /// Where people reach the site, with no final slash.
+    pub address: String,
+    /// The quota of a new project.
+    pub quota: u64,
+    /// For each of the site's keys, the last machine that it has invited.
+    welcomes: Mutex<HashMap<PublicKey, Welcome>>,
+}
+
 pub struct Account {
     pub keel: Keel,
     pub budget: Budget,
-    pub credentials: Credentials,
+    pub turns: Arc<Turns>,
+    /// The start of the path of all her pages.
+    prefix: String,
+    pub terms: Option<Arc<Terms>>,
     /// The name under which the user is enrolled, once it has been read from the catalog.
     pub name: OnceLock<String>,
     /// The cluster's monitor, which all accounts share.
@@ -50,6 +76,50 @@ struct TargetQuery {
     id: Option<String>,
 }
 
+impl Host {
+    pub fn connect(profile: &Profile, options: &Options) -> Result<Self, keel::Error> {
+        // The site outlasts any job.
+        let (handle, budget) =
+            Options { is_fresh_once: false, tls: None, ..*options }.connect(profile, &[])?.remove(0);
+        Ok(Self { monitor: Monitor::new(handle.prober()).into(), handle, budget, turns: Arc::default() })
+    }
+
+    pub fn account(&self, handle: Handle, prefix: String, terms: Option<Arc<Terms>>) -> Account {
+        Account {
+            keel: handle.into(),
+            budget: self.budget.for_another(),
+            turns: self.turns.for_another().into(),
+            prefix,
+            terms,
+            name: OnceLock::new(),
+            monitor: Arc::clone(&self.monitor),
+        }
+    }
+}
+
+impl Terms {
+    pub fn new(address: String, quota: u64) -> Self {
+        Self { address, quota, welcomes: Mutex::default() }
+    }
+
+    /// Keeps this until its machine fetches it. Whoever has seen the machine's code cannot then put his own in its place.
+    pub fn offer(&self, welcome: Welcome) -> Result<()> {
+        let mut welcomes = self.welcomes.lock();
+        let new = welcome.invitation;
+        welcomes.retain(|inviter, it| *inviter != new.inviter && it.invitation.expires > keel_net::now());
+        if welcomes.values().any(|it| it.invitation.ticket == new.ticket) {
+            let why = "someone else has used that code, so do not let the machine join; start again there";
+            return Err(Failure::new(StatusCode::CONFLICT, why));
+        }
+        welcomes.insert(new.inviter, welcome);
+        Ok(())
+    }
+
+    pub fn welcome_for(&self, ticket: PublicKey) -> Option<String> {
+        self.welcomes.lock().values().find(|it| it.invitation.ticket == ticket).map(Welcome::to_text)
+    }
+}
+
 impl Account {
     /// Reads the user's name from the catalog. Until that answers, the pages show no name.
     pub async fn learn_name(self: Arc<Self>) {
@@ -67,7 +137,7 @@ impl Account {
     }
 
     pub fn links(&self) -> Links<'_> {
-        Links::under(self.credentials.prefix())
+        Links::under(&self.prefix)
     }
 }
 

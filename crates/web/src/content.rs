@@ -1,6 +1,5 @@
 //! Requests that move bytes: a file in either direction, its certificate, and the evidence against a liar.
 
-use std::io;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
@@ -8,7 +7,6 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures_util::TryStreamExt;
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
 use keel_proof::Document;
 use maud::Markup;
@@ -16,6 +14,7 @@ use serde::Deserialize;
 use tokio_util::io::StreamReader;
 
 use crate::account::{Account, Target};
+use crate::bounds::unless_stalled;
 use crate::failure::{Failure, Result};
 use crate::folders::Page;
 use crate::forms::Seen;
@@ -101,8 +100,9 @@ pub async fn latest(target: Target, Query(page): Query<Page>) -> Result<impl Int
 
 /// Saves the request's body. A body that is cut short is an error, and saves nothing.
 pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Result<Markup> {
+    let _turn = target.account.turns.upload().await;
     let _share = target.account.budget.for_upload(body.size_hint().upper()).await;
-    let bytes = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
+    let bytes = StreamReader::new(unless_stalled(body));
     let saved = target.project.write_from(target.path(), bytes, seen.condition()).await?;
     Ok(pages::receipt(&target, &saved))
 }

@@ -3,6 +3,8 @@
 use keel::printable;
 use maud::{DOCTYPE, Markup, html};
 
+pub const STYLE: &str = include_str!("../assets/keel.css");
+
 pub fn document(title: &str, navigation: Markup, main: Markup) -> Markup {
     html! {
         (DOCTYPE)

@@ -24,6 +24,7 @@ impl Failure {
             StatusCode::CONFLICT => "Something else got there first",
             StatusCode::SERVICE_UNAVAILABLE => "The cluster did not answer in time",
             StatusCode::BAD_GATEWAY => "No answer could be verified",
+            StatusCode::TOO_MANY_REQUESTS => "Too much at once",
             _ => "That did not work",
         };
         Self { status, heading, detail: detail.to_string() }
@@ -57,6 +58,12 @@ impl From<Error> for Failure {
             error.to_string()
         };
         Self::new(Self::status_of(&error), detail)
+    }
+}
+
+impl From<keel::raw::Cause> for Failure {
+    fn from(cause: keel::raw::Cause) -> Self {
+        Error::from(cause).into()
     }
 }
 

@@ -7,7 +7,7 @@ use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Redirect, Response};
 use keel::plan::{Consent, Intent, Restore};
 use keel::{Condition, ErrorKind, VersionNumber};
-use keel_proof::Right;
+use keel_proof::{Right, Setting};
 use serde::Deserialize;
 
 use crate::account::{Account, Target};
@@ -26,6 +26,16 @@ pub struct Seen {
 pub struct NewProject {
     name: String,
     home: String,
+}
+
+#[derive(Deserialize)]
+pub struct NewDevice {
+    code: String,
+}
+
+#[derive(Deserialize)]
+pub struct EndedDevice {
+    key: String,
 }
 
 #[derive(Deserialize)]
@@ -68,8 +78,37 @@ pub async fn create_project(
 ) -> Result<Redirect> {
     let home = account.keel.directory().site_named(&form.home);
     let home = home.ok_or_else(|| Failure::malformed("there is no such site"))?;
-    let created = account.keel.create_project(form.name.trim(), home).await?;
-    Ok(Redirect::to(&account.links().project(created.name()).folder("")))
+    let create = async move {
+        let created = account.keel.create_project(form.name.trim(), home).await?;
+        if let Some(terms) = &account.terms {
+            created.configure(vec![Setting::Quota(Some(terms.quota))], Consent::Withheld).await?;
+        }
+        Ok(Redirect::to(&account.links().project(created.name()).folder("")))
+    };
+    // The task goes on if the browser leaves, which would otherwise leave a project with no quota.
+    tokio::spawn(create).await.expect("a creation does not panic")
+}
+
+/// Invites the machine on which `keel login` has printed this code.
+pub async fn add_device(
+    State(account): State<Arc<Account>>,
+    Form(form): Form<NewDevice>,
+) -> Result<Redirect> {
+    let terms = account.terms.as_ref().ok_or_else(|| Failure::malformed("use `keel device invite`"))?;
+    let ticket = String::from_iter(form.code.split_whitespace()).parse();
+    let ticket =
+        ticket.map_err(|_| Failure::malformed("the code has 64 digits and letters; copy all of it"))?;
+    terms.offer(account.keel.welcome(ticket).await?)?;
+    Ok(Redirect::to(&format!("{}?invited", account.links().devices())))
+}
+
+pub async fn end_device(
+    State(account): State<Arc<Account>>,
+    Form(form): Form<EndedDevice>,
+) -> Result<Redirect> {
+    let key = account.keel.device_named(&form.key).await?;
+    account.keel.end_device(key).await?;
+    Ok(Redirect::to(&format!("{}?ended={key}", account.links().devices())))
 }
 
 pub async fn delete(target: Target, Query(seen): Query<Seen>) -> Result<Redirect> {

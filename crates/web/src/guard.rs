@@ -1,11 +1,11 @@
 //! Who may use the site, and what a browser may do with its answers.
 //!
-//! A user presents their token once, and gets a session cookie. Browsers send a host's cookies to every port of
+//! On a user's own site, she presents her token once, and gets a session cookie. Browsers send a host's cookies to every port of
 //! that host, and on a login node other people own the other ports. So each user's pages lie under a prefix that
 //! only the token reveals, and the cookie is confined to that prefix.
 //!
 //! Over plain HTTP a browser cannot tell the site from a program that took its port after it stopped. It would
-//! hand that program the token from a bookmark, and the prefix and the cookie from an open tab. So over plain HTTP
+//! hand that program the token from a bookmark, and the prefix and the cookie from an open tab. So
 //! all three are new at each start.
 
 use std::sync::Arc;
@@ -18,8 +18,9 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
 use serde::Deserialize;
 
-use crate::account::Account;
+use crate::credentials::Credentials;
 use crate::failure::Failure;
+use crate::links::Links;
 use crate::pages;
 
 /// A page runs the site's one script and nothing else, so markup that escaped the templates would still be inert.
@@ -37,36 +38,33 @@ pub struct SignIn {
 
 /// Exchanges a token, from the address or from the form, for a cookie. The redirect takes the token out of the
 /// address bar.
-pub async fn sign_in(State(accounts): State<Arc<[Arc<Account>]>>, Form(form): Form<SignIn>) -> Response {
+pub async fn sign_in(State(credentials): State<Arc<Credentials>>, Form(form): Form<SignIn>) -> Response {
     let Some(pasted) = form.token else { return pages::sign_in(None).into_response() };
     // People may paste the whole address, which ends in the token.
     let token = pasted.trim().rsplit('=').next().unwrap_or_default();
-    let Some((cookie, account)) =
-        accounts.iter().find_map(|it| Some((it.credentials.cookie_for(token)?, it)))
-    else {
-        return (StatusCode::FORBIDDEN, pages::sign_in(Some("That token is not one of this site's.")))
+    let Some(cookie) = credentials.cookie_for(token) else {
+        return (StatusCode::FORBIDDEN, pages::sign_in(Some("That token is not this site's.")))
             .into_response();
     };
-    ([(header::SET_COOKIE, cookie)], Redirect::to(&account.links().projects())).into_response()
+    ([(header::SET_COOKIE, cookie)], Redirect::to(&Links::under(credentials.prefix()).projects()))
+        .into_response()
 }
 
 /// Ends the user's session in every browser, and the token.
-pub async fn sign_out(State(account): State<Arc<Account>>) -> Result<Redirect, Failure> {
-    account.credentials.end_session()?;
-    Ok(Redirect::to("/"))
+pub async fn sign_out(State(credentials): State<Arc<Credentials>>) -> Redirect {
+    credentials.end_session();
+    Redirect::to("/")
 }
 
 pub async fn require_session(
-    State(account): State<Arc<Account>>,
+    State(credentials): State<Arc<Credentials>>,
     request: Request,
     next: Next,
-) -> Result<Response, Failure> {
-    if !account.credentials.has_session(request.headers())? {
-        let why = "You are signed out.";
-        return Ok((StatusCode::FORBIDDEN, pages::sign_in(Some(why))).into_response());
+) -> Response {
+    if !credentials.has_session(request.headers()) {
+        return (StatusCode::FORBIDDEN, pages::sign_in(Some("You are signed out."))).into_response();
     }
-    keel_http::keep_connection(request.extensions());
-    Ok(next.run(request).await)
+    next.run(request).await
 }
 
 /// Refuses a change that does not come from the site's own pages. `SameSite` is not enough, since it counts every

@@ -3,25 +3,35 @@
 //!
 //! A request passes through these in turn:
 //!
-//! - `site` listens, and has the table of routes.
-//! - `guard` authenticates the user, and limits what a browser may do with the answer.
+//! - `site` listens. `guard` limits what a browser may do with the answer, and on a user's own site checks her token.
+//! - `lab` does that on a lab's site, by OpenID Connect.
+//! - `routes` has the table of one person's routes, and `bounds` her share of the site.
 //! - `pages` renders HTML, `content` moves a file's bytes, and `folders` and `forms` make the other changes.
 //!
 //! [`keel_admin::monitor`] watches the cluster for the cluster's page. The browser gets one style sheet and one script, from
 //! `assets/`, which are served as they were written.
 
 mod account;
+mod bounds;
 mod content;
 mod credentials;
+mod demo_provider;
 mod document;
 mod failure;
+mod fetch;
 mod folders;
 mod forms;
 mod guard;
+mod lab;
 mod links;
+mod login;
 mod pages;
 mod retention;
+mod routes;
 mod site;
 
+pub use demo_provider::DemoProvider;
 pub use keel_http::{Options, Tls};
+pub use lab::LabSettings;
+pub use login::Login;
 pub use site::Site;

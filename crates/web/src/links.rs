@@ -43,6 +43,14 @@ impl<'a> Links<'a> {
         ProjectLinks { prefix: self.prefix, project, shown: None }
     }
 
+    pub fn devices(self) -> String {
+        format!("{}/devices", self.prefix)
+    }
+
+    pub fn end_device(self) -> String {
+        format!("{}/end", self.devices())
+    }
+
     pub fn cluster(self) -> String {
         format!("{}/cluster", self.prefix)
     }

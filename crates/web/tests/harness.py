@@ -71,11 +71,11 @@ class Cluster:
         self.keel("login", folder / "invite", KEEL_HOME=str(folder / "profile"))
         return folder / "profile"
 
-    def web(self, *options, users=1):
-        """Starts `keel web`, and returns the address that signs in each of its users."""
-        command = ["keel", "web", "--json", "--listen", "127.0.0.1:0", *options]
-        self.sites.append(subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE))
-        return [json.loads(self.sites[-1].stdout.readline())["url"] for _ in range(users)]
+    def web(self, *options, **environment):
+        """Starts `keel web`, and returns the address at which to sign in."""
+        command = ["keel", "web", "--json", *options]
+        self.sites.append(subprocess.Popen(command, env=self.environment | environment, stdout=subprocess.PIPE))
+        return json.loads(self.sites[-1].stdout.readline())["url"]
 
 
 class Browser(webdriver.Chrome):

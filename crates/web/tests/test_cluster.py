@@ -15,7 +15,7 @@ def test_liars_are_shown_with_what_they_did(browser):
         { at_s = 0, do = "lie", target = { role = "secondary", site = "hamburg" } },
     ]"""
     with Cluster("keel-lab", "up", *FOUR_SITES, "--site", "hamburg", "--set", faults) as lab:
-        browser.get(lab.web()[0])
+        browser.get(lab.web())
         browser.press("Cluster")
         browser.shows("bergen-p0 was caught lying", "#liars")
         evidence = browser.download(lambda: browser.press("Evidence"))
@@ -27,7 +27,7 @@ def test_liars_are_shown_with_what_they_did(browser):
 
 
 def test_a_leader_is_seen_to_die_and_be_replaced(cluster, browser):
-    browser.get(cluster.web()[0])
+    browser.get(cluster.web())
     browser.press("Cluster")
     browser.shows("led by hamburg-primary", "#map")
     for line in ["#plots figure:nth-child(1) path.series:last-child", "#plots figure:nth-child(2) path.series:last-child"]:

@@ -1,8 +1,7 @@
-"""The site works with a keyboard, on a phone, and from a lab's gateway."""
+"""The site works with a keyboard, and on a phone."""
 
 import json
 
-import trustme
 from selenium.webdriver import Keys
 
 from harness import eventually
@@ -38,7 +37,7 @@ def test_every_page_fits_a_phone_and_names_its_controls(cluster, browser, projec
     cluster.keel("rm", f"keel://{project}/gone-{name}")
     browser.be_a_phone()
     steps = [("Files", name), (name, "History"), ("Deleted", "Restore"), ("People", "Owner")]
-    for press, words in [*steps, ("Projects", "New project"), ("Cluster", "Ring 0")]:
+    for press, words in [*steps, ("Projects", "New project"), ("Devices", "This site"), ("Cluster", "Ring 0")]:
         browser.press(press)
         browser.shows(words)
         assert browser.execute_script("return document.documentElement.scrollWidth") <= 360, press
@@ -47,48 +46,3 @@ def test_every_page_fits_a_phone_and_names_its_controls(cluster, browser, projec
             .map((it) => it.outerHTML)"""
         assert browser.execute_script(nameless) == []
     browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
-
-
-def test_a_labs_site_serves_each_member_over_https(cluster, browser, tmp_path):
-    cy, pem = cluster.enrol("cy", tmp_path), tmp_path / "lab.pem"
-    trustme.CA().issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(pem)
-    own, theirs = cluster.web("--tls-cert", pem, "--tls-key", pem, "--user", cy, users=2)
-    browser.get(own)
-    browser.shows("Owner")
-    own_page = browser.current_url
-    assert own_page.startswith("https://") and "token" not in own_page
-    assert [cookie["secure"] for cookie in browser.get_cookies()] == [True]
-
-    browser.get(theirs)
-    browser.shows("No project here is open to you")
-    eventually("the user's name", lambda: browser.refresh() or "cy" in browser.text(".place"))
-    browser.press("Sign out")
-    browser.shows("Sign in")
-    browser.get(own_page)
-    browser.shows("Owner")
-
-    # No impostor can answer over HTTPS, so there a token lasts, and the lab need not hand out new ones.
-    [again] = cluster.web("--tls-cert", pem, "--tls-key", pem)
-    assert again.split("?")[1] == own.split("?")[1]
-    assert open(f"{cy}/web.token").read().strip() not in theirs, "the token outlives signing out"
-
-
-def test_signing_out_ends_the_session_and_the_token_at_every_site_of_the_profile(cluster, browser, tmp_path):
-    di, pem = cluster.enrol("di", tmp_path), tmp_path / "lab.pem"
-    trustme.CA().issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(pem)
-    first, second = (cluster.web("--tls-cert", pem, "--tls-key", pem, "--user", di, users=2)[1] for _ in range(2))
-    browser.get(second)
-    browser.shows("No project here is open to you")
-    page, [cookie] = browser.current_url, browser.get_cookies()
-    browser.get(first)
-    browser.press("Sign out")
-    browser.shows("Sign in")
-
-    browser.add_cookie(cookie)
-    browser.get(page)
-    browser.shows("You are signed out")
-    browser.get(second)
-    browser.shows("not one of this site's")
-    with open(f"{di}/web.token") as renewed:
-        browser.get(f"{second.split('=')[0]}={renewed.read().strip()}")
-    browser.shows("No project here is open to you")

@@ -190,7 +190,7 @@ def test_an_old_version_is_restored_from_its_own_page(cluster, browser, project)
 
 
 def test_an_upload_to_a_site_that_has_stopped_says_so(cluster, browser, project, tmp_path):
-    browser.get(cluster.web()[0])
+    browser.get(cluster.web())
     browser.press("Projects")
     visit(browser, project, "")
     cluster.sites[-1].kill()

@@ -16,7 +16,7 @@ def cluster():
 
 
 def test_the_verdict_never_contradicts_a_failed_test_save(cluster, browser):
-    browser.get(cluster.web()[0])
+    browser.get(cluster.web())
     browser.press("Cluster")
     browser.shows("All is well", "#verdict")
     servers = Path(cluster.environment["KEEL_HOME"]).parent / "servers"

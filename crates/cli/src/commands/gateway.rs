@@ -1,10 +1,9 @@
-//! What `keel s3` and `keel web` share: the options for HTTPS, and for serving several users.
+//! What `keel s3` and `keel web` share: the options for HTTPS.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use keel_client::Profile;
 use keel_s3::Tls;
 
 use super::user::Options;
@@ -21,17 +20,9 @@ pub struct GatewayArgs {
     /// Serve plain HTTP beyond this machine, as to a proxy that adds HTTPS.
     #[arg(long, conflicts_with = "tls_cert")]
     no_tls: bool,
-    /// Also serve the user of this profile, who gets separate credentials. May be repeated.
-    #[arg(long = "user", value_name = "FOLDER")]
-    users: Vec<PathBuf>,
 }
 
 impl GatewayArgs {
-    /// The profiles that `--user` names.
-    pub fn other_profiles(&self) -> Result<Vec<Profile>> {
-        Ok(self.users.iter().map(Profile::open).collect::<Result<_, _>>()?)
-    }
-
     /// Prepares the process to be a gateway, and returns its settings. `risk` is what an eavesdropper could do if the
     /// gateway has no HTTPS. Must be called before the process starts any thread.
     pub fn prepare(&self, listen: SocketAddr, options: &Options, risk: &str) -> Result<keel_s3::Options> {

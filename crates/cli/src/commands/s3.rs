@@ -1,10 +1,12 @@
 //! `keel s3`
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::println;
 use anyhow::Result;
+use keel_client::Profile;
 use keel_s3::{AccessKey, Gateway, PublicFolder, Serving};
 use serde_json::json;
 
@@ -43,6 +45,9 @@ pub struct Args {
     /// Let --public decrypt a private project's folder for anyone.
     #[arg(short, long, requires = "public")]
     yes: bool,
+    /// Also serve the user of this profile, who gets separate credentials. May be repeated.
+    #[arg(long = "user", value_name = "FOLDER")]
+    users: Vec<PathBuf>,
     #[command(flatten)]
     when: When,
     #[command(flatten)]
@@ -110,7 +115,7 @@ fn serve_metrics(args: &Args, gateway: &Gateway) -> Result<()> {
 fn start(args: &Args, options: &Options) -> Result<Gateway> {
     let settings = args.gateway.prepare(args.listen, options, "read and alter files")?;
     let profile = options.profile()?;
-    let others = args.gateway.other_profiles()?;
+    let others: Vec<_> = args.users.iter().map(Profile::open).collect::<Result<_, _>>()?;
     let gateway = Gateway::start_with(&args.serving(), &profile, &others, &settings)?;
     serve_metrics(args, &gateway)?;
     for (user, key) in [&profile].into_iter().chain(&others).zip(gateway.keys()) {

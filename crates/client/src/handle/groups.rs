@@ -80,30 +80,31 @@ impl User {
 
     /// Brings every ring up to date with the catalog's revocations, memberships and removals.
     pub async fn spread_news(&self) -> Result<MissedRings, Error> {
-        self.in_every_ring(async |range| self.import_all_news(range).await).await
+        self.in_every_ring(|range| async move { self.import_all_news(&range).await }).await
     }
 
     /// As [`Self::spread_news`], after the revocation of this user. A ring gets that first, however far behind it
     /// is, and as a request of the administrators, which no flood holds up.
     pub async fn spread_revocation(&self, user: &PublicKey) -> Result<MissedRings, Error> {
         let fact = self.prove(user_key(user), Recency::Fresh).await?;
-        self.in_every_ring(async |range| {
-            self.import(fact.clone(), range).await?;
-            self.import_all_news(range).await
+        let fact = &fact;
+        self.in_every_ring(|range| async move {
+            self.import(fact.clone(), &range).await?;
+            self.import_all_news(&range).await
         })
         .await
     }
 
     /// Does something for the range of each founded ring but the catalog, all at once.
-    async fn in_every_ring(
+    async fn in_every_ring<Act: Future<Output = Result<(), Error>>>(
         &self,
-        act: impl AsyncFn(&KeyRange) -> Result<(), Error>,
+        act: impl Fn(KeyRange) -> Act,
     ) -> Result<MissedRings, Error> {
         self.client.refresh_layout().await?;
         let directory = self.client.directory();
         let rings =
             Vec::from_iter(directory.rings.values().filter(|founded| founded.ring != RingId::CATALOG));
-        let results = join_all(rings.iter().map(|founded| act(&founded.range))).await;
+        let results = join_all(rings.iter().map(|founded| act(founded.range.clone()))).await;
         Ok(rings
             .iter()
             .zip(results)

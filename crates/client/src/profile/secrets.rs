@@ -5,8 +5,8 @@ use keel_proof::{Hash, SecretKey};
 use super::{Profile, parse};
 use crate::{Error, User};
 
-const FIRST_WORDS: [&str; 4] =
-    ["keel key-backup ", "keel device-invite ", "keel recovery-key ", "keel invite "];
+const FIRST_WORDS: [&str; 5] =
+    ["keel key-backup ", "keel device-invite ", "keel recovery-key ", "keel invite ", "keel lab-key "];
 
 impl Profile {
     /// Whether a file that begins so is a key's backup, a recovery key or an invitation.

@@ -12,6 +12,7 @@ use crate::failure::Failure;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Section {
     Projects,
+    Devices,
     Cluster,
 }
 
@@ -30,6 +31,9 @@ pub fn page(account: &Account, section: Section, title: &str, main: Markup) -> M
         nav aria-label="Sections" {
             a href=(links.projects()) aria-current=[(section == Section::Projects).then_some("true")] {
                 "Projects"
+            }
+            a href=(links.devices()) aria-current=[(section == Section::Devices).then_some("true")] {
+                "Devices"
             }
             a href=(links.cluster()) aria-current=[(section == Section::Cluster).then_some("true")] {
                 "Cluster"
@@ -97,9 +101,7 @@ pub fn sign_in(complaint: Option<&str>) -> Markup {
             p {
                 "Open the address that "
                 code { "keel web" }
-                " printed, or paste its token here. Signing out ends a token. To get a new one, start the site again, or, with HTTPS, read "
-                code { "web.token" }
-                " in your profile."
+                " printed, or paste its token here. Signing out ends a token. To get a new one, start the site again."
             }
             label for="token" { "Token" }
             input #token name="token" type="password" autocomplete="current-password" required autofocus;
@@ -112,4 +114,8 @@ pub fn sign_in(complaint: Option<&str>) -> Markup {
 pub async fn not_found() -> Failure {
     let advice = "there is no such page; if keel web has started again, open the new address that it printed";
     Failure::new(StatusCode::NOT_FOUND, advice)
+}
+
+pub async fn no_such_page() -> Failure {
+    Failure::new(StatusCode::NOT_FOUND, "there is no such page")
 }

@@ -10,10 +10,12 @@ use keel_admin::Invite;
 use keel_client::{Error, Profile, Recency, tidy_name};
 use keel_proof::device::{Device, LABEL_BYTES, MOST_EVER, MOST_LIVE};
 use keel_proof::{DirectoryFile, Document, EpochChange, Refusal, RingId, SecretKey, SiteId, Unreadable};
+use keel_web::Login;
 
 use crate::commands::files;
 use crate::commands::user::Options;
-use crate::commands::user::exit::usage;
+use crate::commands::user::consent::{Consent, Script};
+use crate::commands::user::exit::{note, usage};
 use crate::commands::user::show::printable;
 use crate::commands::user::user_ctx::site_named;
 
@@ -22,16 +24,16 @@ const FORGED: &str = "the file lists servers and rings that its cluster has not 
 /// Make your key, pin the cluster, and enrol. Or use your own key again, from its backup.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The invitation that you were sent. Given a cluster's founding.keel, this only pins the cluster, and enrols
-    /// nobody.
-    #[arg(value_name = "FILE")]
+    /// The invitation that you were sent, or the address of your lab's site. Given a cluster's founding.keel, this only
+    /// pins the cluster, and enrols nobody.
+    #[arg(value_name = "FILE|URL")]
     file: PathBuf,
     /// The file is one that you wrote yourself, with `keel back-up-key`. Never use this for a file that someone sent
     /// you, since they could then act as you.
     #[arg(long)]
     backup: bool,
     /// The file is one that you wrote yourself, with `keel device invite`. This machine becomes a device of yours, under
-    /// this name.
+    /// this name. With a site's address, the name is this machine's unless you give one.
     #[arg(long, value_name = "NAME", conflicts_with = "backup", value_parser = device_name)]
     device: Option<String>,
 }
@@ -129,15 +131,42 @@ fn restore(backup: &KeyBackup, options: &Options) -> Result<()> {
     Ok(())
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    OwnFile,
+    Site,
+}
+
+/// Waits until the user has pasted this machine's code into her lab's site, which then invites it.
+async fn join_through(site: &str, label: Option<String>, options: &Options) -> Result<()> {
+    let cannot = || format!("cannot log in at {}", printable(site));
+    let login = Login::begin(site).await.with_context(cannot)?;
+    note!(
+        "Open {}, sign in, and paste this code under \"Add a machine\":\n\n  {}\n",
+        login.page(),
+        login.code()
+    );
+    let invite = login.wait().await.with_context(cannot)?;
+    let label = label.unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into());
+    join(&invite, &label, Source::Site, options).await
+}
+
 /// Adds the profile's key to the person who wrote the invitation. It is safe to do again.
 async fn join(
     DeviceInvite { welcome: invite, ticket }: &DeviceInvite,
     label: &str,
+    from: Source,
     options: &Options,
 ) -> Result<()> {
     let profile = pin(&invite.directory_file, Some(invite.site), None, options)?;
     let user = profile.connect()?;
     user.client().follow(RingId::CATALOG, &invite.catalog).context("the invitation is damaged")?;
+    if from == Source::Site {
+        // Whoever has seen the code could have pasted it as himself.
+        let person = invite.invitation.person;
+        let what = format!("this machine is to act as {}", user.identities([person]).await[&person]);
+        Consent { yes: false }.ask_plainly(options.json, &what, Script::IsTold)?;
+    }
     let device = match user.device(user.key(), Recency::Fresh).await? {
         Some(added) if added.invitation == invite.invitation => added,
         _ => Device::new(invite.invitation, &SecretKey::from_seed(*ticket), profile.key(), label.into()),
@@ -173,8 +202,11 @@ async fn join(
 }
 
 pub async fn run(args: &Args, options: &Options) -> Result<()> {
+    if let Some(site) = args.file.to_str().filter(|it| it.contains("://") && !args.backup) {
+        return join_through(site, args.device.clone(), options).await;
+    }
     if let Some(label) = &args.device {
-        return join(&files::read(&args.file)?, label, options).await;
+        return join(&files::read(&args.file)?, label, Source::OwnFile, options).await;
     }
     if args.backup {
         return restore(&files::read(&args.file)?, options);

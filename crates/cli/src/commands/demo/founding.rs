@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! home/           the profile of the one user, who is the administrator too
+//! site/           the profile of the lab's site, with the keys that it holds
 //! servers/NAME/   each server's folder, with its log and its process id
 //! ```
 
@@ -43,6 +44,10 @@ impl Demo {
             found(&folder, &home)?
         };
         Ok(Self { profile, folder, _lock: lock })
+    }
+
+    pub fn folder_of_site(&self) -> PathBuf {
+        self.folder.join("site")
     }
 
     pub fn folder_of(&self, server: &Server) -> PathBuf {

@@ -11,9 +11,10 @@ use keel_proof::{Command, Condition, Directory, Key, Outcome, Role, VersionNumbe
 use keel_s3::Gateway;
 
 use super::founding::Demo;
+use super::lab::Lab;
 use crate::commands::user::show::signers;
 
-const PROJECT: &str = "demo";
+pub const PROJECT: &str = "demo";
 const FAULTS: u8 = 2;
 const PATH: &str = "hello.txt";
 const TEXT: &str = "Hello from Keel.\n";
@@ -22,7 +23,7 @@ const TEXT: &str = "Hello from Keel.\n";
 const FAR_SITE: &str = "tokyo";
 
 /// The timeout is long, since sixteen servers are setting up their folders on one disk, which may be slow or busy.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Enrols the user, creates the project, saves a file and reads it back. Returns a description of what happened.
 pub async fn take(demo: &Demo) -> Result<String> {
@@ -80,7 +81,13 @@ fn describe_save(directory: &Directory, saved: &Certified<Outcome>) -> Result<St
     ))
 }
 
-pub fn what_next(demo: &Demo, gateway: &Gateway, web_address: &str, program_folder: &Path) -> String {
+pub fn what_next(
+    demo: &Demo,
+    gateway: &Gateway,
+    web_address: &str,
+    lab: &Lab,
+    program_folder: &Path,
+) -> String {
     let directory = demo.profile.directory();
     let home = directory.rings_for(demo.profile.site(), FAULTS)[0];
     let leader = &directory.servers[&directory.rings[&home].members[0].server];
@@ -90,6 +97,7 @@ pub fn what_next(demo: &Demo, gateway: &Gateway, web_address: &str, program_fold
         .concat();
     format!(
         "See your files and the cluster in a browser:\n\n  {web_address}\n\n\
+         Or sign in at a lab's site, with any name and the password {}:\n\n  {}\n\n\
          In another terminal, try:\n\n  \
          export {HOME_VARIABLE}={} PATH={}:\"$PATH\"\n  \
          keel cat keel://{PROJECT}/{PATH}\n  \
@@ -105,6 +113,8 @@ pub fn what_next(demo: &Demo, gateway: &Gateway, web_address: &str, program_fold
          Or with any S3 tool:\n\n  \
          {exports}aws s3 ls s3://{PROJECT}\n\n\
          Ready. Press Ctrl-C to stop.",
+        lab.provider.password(),
+        lab.site.entrance(),
         quoted(demo.profile.folder()),
         quoted(program_folder),
         quoted(&demo.folder_of(leader).join(super::processes::PID)),

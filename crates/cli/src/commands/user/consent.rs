@@ -35,6 +35,11 @@ pub struct Agreed(Plan);
 impl Consent {
     /// Says what is about to happen, and fails unless it may.
     pub fn ask(self, user_ctx: &UserCtx, what: &str, script: Script) -> Result<()> {
+        self.ask_plainly(user_ctx.json, what, script)
+    }
+
+    /// As [`Self::ask`], for a command that has no profile yet.
+    pub fn ask_plainly(self, is_json: bool, what: &str, script: Script) -> Result<()> {
         if !self.yes && io::stdin().is_terminal() && io::stderr().is_terminal() {
             write!(io::stderr(), "keel: {}. Go ahead? [y/N] ", printable(what))?;
             let mut answer = String::new();
@@ -45,7 +50,7 @@ impl Consent {
         if !self.yes && script == Script::IsRefused {
             return usage(format!("{what}. Nothing was changed; add --yes to go ahead"));
         }
-        if !user_ctx.json {
+        if !is_json {
             note!("keel: {what}");
         }
         Ok(())

@@ -4,14 +4,17 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use keel::{Identity, Invited, Removed};
 use keel_admin::Invite;
 use keel_proof::catalog::Invitation;
+use keel_proof::charter::Charter;
 use keel_proof::group::Group;
-use keel_proof::{Document, Invalid, PublicKey};
+use keel_proof::{Document, Invalid, PublicKey, SecretKey};
 use serde_json::json;
 
 use super::consent::{Consent, Script};
+use super::exit::usage;
 use super::show::{Line, date, printable};
 use super::user_ctx::UserCtx;
 use crate::commands::{files, typed};
@@ -41,6 +44,35 @@ pub enum Command {
     #[command(after_help = "Example:
   keel group invite ocean-lab alice    enrols alice@ocean-lab")]
     Invite(Invitee),
+    /// Write the charter with which a lab's web site signs people in. Run this on your own machine, and not on the site's.
+    #[command(after_help = "Example:
+  keel group charter ocean-lab ocean-site --lab-key ocean-lab.key --new-key")]
+    Charter(Chartered),
+}
+
+#[derive(clap::Args)]
+pub struct Chartered {
+    #[arg(value_parser = group_name)]
+    group: String,
+    /// The user as whom the site runs. It must be a manager of the group.
+    user: String,
+    /// The lab's key. Only with the same one does a later site find the same people, so keep it safe.
+    #[arg(long, value_name = "FILE")]
+    lab_key: PathBuf,
+    /// Make that key now, for the lab's first site.
+    #[arg(long)]
+    new_key: bool,
+    /// Where to write the charter. It is no secret.
+    #[arg(long, value_name = "FILE", default_value = "charter.keel")]
+    out: PathBuf,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct LabKey([u8; 32]);
+
+impl Document for LabKey {
+    const KIND: &'static str = "lab-key";
+    const FORMAT: u32 = 1;
 }
 
 #[derive(clap::Args)]
@@ -73,6 +105,7 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
         Command::Remove(member) => remove(user_ctx, member).await,
         Command::EndDevices { member, consent } => end_devices(user_ctx, member, consent).await,
         Command::Invite(invitee) => invite(user_ctx, invitee).await,
+        Command::Charter(site) => charter(user_ctx, site).await,
     }
 }
 
@@ -172,5 +205,29 @@ async fn invite(user_ctx: &UserCtx, args: &Invitee) -> Result<()> {
     user_ctx.show([Line {
         text: format!("Send {file} to {name} privately. `keel login` takes it once, until {expires}, and tells her that your group can end her devices."),
         json: json!({ "name": name, "file": file, "expires": expires }),
+    }])
+}
+
+async fn charter(user_ctx: &UserCtx, args: &Chartered) -> Result<()> {
+    let site = user_ctx.keel.group(&args.group).await?.manager_named(&args.user).await?;
+    let key_file = args.lab_key.display();
+    match (args.new_key, args.lab_key.symlink_metadata().is_ok()) {
+        (true, true) => {
+            return usage(format!("{key_file} exists already; to use that key, leave out --new-key"));
+        }
+        (false, false) => {
+            return usage(format!("there is no {key_file}; for the lab's first site, add --new-key"));
+        }
+        (true, false) => files::write(&args.lab_key, &LabKey(keel_net::random_key().seed()).to_text())?,
+        (false, true) => {}
+    }
+    let lab = SecretKey::from_seed(files::read::<LabKey>(&args.lab_key)?.0);
+    files::require_replaceable(&args.out, &[Charter::KIND])?;
+    let charter = Charter::new(user_ctx.keel.directory().cluster, &lab, args.group.clone(), site);
+    files::write_public(&args.out, &charter.to_text())?;
+    let file = args.out.display().to_string();
+    user_ctx.show([Line {
+        text: format!("Give {file} to the site. Keep {key_file} secret, and off the site's machine: the next site will need it."),
+        json: json!({ "file": file, "site": site.to_string(), "lab": lab.public().to_string() }),
     }])
 }

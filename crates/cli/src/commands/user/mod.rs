@@ -6,7 +6,7 @@ mod batch;
 mod cat;
 mod certificate;
 mod citation;
-mod consent;
+pub mod consent;
 mod cp;
 pub mod device;
 mod diff;

@@ -1,0 +1,133 @@
+//! How much of the site one person may use at once, so that she cannot starve the others.
+//!
+//! She has a few turns of each kind. Work that may hold much memory also needs one of the site's turns. She waits for at
+//! most one of those at a time, so they go round.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures_util::{Stream, StreamExt, stream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::failure::Failure;
+
+/// Her requests that wait, run or are being answered. One more is refused.
+const OPEN: usize = 32;
+/// Her connections that no stranger's can displace.
+const KEPT: usize = 24;
+const PAGES: usize = 3;
+const UPLOADS: usize = 4;
+const ZIPS: usize = 2;
+/// Searches, plans and long listings, of all people together. Each may hold 10,000 names.
+const LONG_JOBS: usize = 8;
+
+/// A request whose body stalls for this long has failed.
+const STALL: Duration = Duration::from_secs(60);
+
+/// One person's turns.
+pub struct Turns {
+    open: Arc<Semaphore>,
+    kept: Arc<Semaphore>,
+    pages: Arc<Semaphore>,
+    uploads: Arc<Semaphore>,
+    zips: Arc<Semaphore>,
+    long_job: Arc<Semaphore>,
+    all_long_jobs: Arc<Semaphore>,
+}
+
+/// It is given back when it is dropped.
+pub type Turn = OwnedSemaphorePermit;
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self::among(Arc::new(Semaphore::new(LONG_JOBS)))
+    }
+}
+
+impl Turns {
+    fn among(all_long_jobs: Arc<Semaphore>) -> Self {
+        let [open, kept, pages, uploads, zips, long_job] =
+            [OPEN, KEPT, PAGES, UPLOADS, ZIPS, 1].map(|turns| Arc::new(Semaphore::new(turns)));
+        Self { open, kept, pages, uploads, zips, long_job, all_long_jobs }
+    }
+
+    /// The turns of another person at the same site.
+    pub fn for_another(&self) -> Self {
+        Self::among(Arc::clone(&self.all_long_jobs))
+    }
+
+    pub async fn upload(&self) -> Turn {
+        take(&self.uploads).await
+    }
+
+    pub fn zip(&self) -> Result<Turn, Failure> {
+        let busy = |_| too_many("you are already downloading two folders; try again when one has ended");
+        Arc::clone(&self.zips).try_acquire_owned().map_err(busy)
+    }
+
+    pub async fn long_job(&self) -> [Turn; 2] {
+        [take(&self.long_job).await, take(&self.all_long_jobs).await]
+    }
+}
+
+async fn take(turns: &Arc<Semaphore>) -> Turn {
+    Arc::clone(turns).acquire_owned().await.expect("the semaphore is never closed")
+}
+
+fn too_many(detail: &str) -> Failure {
+    Failure::new(StatusCode::TOO_MANY_REQUESTS, detail)
+}
+
+/// Counts a request as open until its answer has been sent.
+pub async fn count_as_open(State(turns): State<Arc<Turns>>, request: Request, next: Next) -> Response {
+    let Ok(turn) = Arc::clone(&turns.open).try_acquire_owned() else {
+        return too_many("you have too many requests under way; let some end, and try again").into_response();
+    };
+    keel_http::keep_connection_within(request.extensions(), &turns.kept);
+    let (mut head, body) = next.run(request).await.into_parts();
+    // A stream does not know its length.
+    if let Some(length) = body.size_hint().exact() {
+        head.headers.entry(header::CONTENT_LENGTH).or_insert(HeaderValue::from(length));
+    }
+    let body = body.into_data_stream().inspect(move |_| _ = &turn);
+    Response::from_parts(head, Body::from_stream(body))
+}
+
+pub async fn as_a_page(State(turns): State<Arc<Turns>>, request: Request, next: Next) -> Response {
+    let _turn = take(&turns.pages).await;
+    next.run(request).await
+}
+
+/// The bytes of an upload, which end in an error if they stall.
+pub fn unless_stalled(body: Body) -> impl Stream<Item = io::Result<Bytes>> + Unpin {
+    Box::pin(stream::try_unfold(body.into_data_stream(), async |mut body| {
+        let next = tokio::time::timeout(STALL, body.next()).await?;
+        Ok(next.transpose().map_err(io::Error::other)?.map(|bytes| (bytes, body)))
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn one_persons_long_jobs_take_one_of_the_sites_turns_and_a_stalled_upload_ends() {
+        let ada = Turns::default();
+        let mut hers = Vec::from_iter((0..2 * LONG_JOBS).map(|_| Box::pin(ada.long_job())));
+        let running = Vec::from_iter(hers.iter_mut().filter_map(FutureExt::now_or_never));
+        let others =
+            Vec::from_iter((0..LONG_JOBS).filter_map(|_| ada.for_another().long_job().now_or_never()));
+        assert_eq!((running.len(), others.len()), (1, LONG_JOBS - 1));
+
+        let silent = Body::from_stream(stream::pending::<io::Result<Bytes>>());
+        assert!(unless_stalled(silent).next().await.unwrap().is_err());
+    }
+}

@@ -1,0 +1,172 @@
+//! A lab's site, which signs people in by OpenID Connect and holds a key for each (rule W30).
+//!
+//! `sign_in` has the steps, `provider` checks who someone is, `members` has the keys, and `sessions` the cookies.
+
+mod members;
+mod provider;
+mod sessions;
+mod settings;
+mod sign_in;
+
+use std::io;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use axum::middleware::map_response;
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::routing::{get, post};
+use keel::Error;
+use keel_http::{cannot_serve, new_secret};
+use keel_proof::{Hash, Verifier};
+use tokio::sync::{Notify, Semaphore};
+use tower::ServiceExt;
+
+use crate::account::{Host, Terms};
+use crate::credentials::cookies_named;
+use crate::failure::{Failure, Result};
+use crate::pages;
+use members::Members;
+use provider::Provider;
+use sessions::{Sessions, Signed};
+pub use settings::{LabSettings, ProviderSettings};
+
+/// A device's invitation holds the cluster's directory.
+const INVITATION_BYTES: usize = 2 << 20;
+
+/// Each address that asks the site to exchange a code with the provider falls into one of this many queues.
+const QUEUES: usize = 32;
+const EXCHANGES_OF_A_QUEUE: usize = 4;
+
+pub struct Lab {
+    host: Host,
+    terms: Arc<Terms>,
+    provider: Provider,
+    members: Members,
+    sessions: Sessions,
+    /// From this and a browser's cookie come the secrets of its attempt to sign in, so a stranger costs no memory.
+    secret: String,
+    exchanges: [Semaphore; QUEUES],
+    has_visitors: Notify,
+}
+
+#[derive(Clone, Copy)]
+enum Cookie {
+    Session,
+    Attempt,
+}
+
+impl Lab {
+    pub fn new(host: Host, settings: LabSettings, listens_at: &str) -> Result<Self, Error> {
+        let LabSettings { address, charter, quota, provider } = settings;
+        let profile = &host.handle.profile;
+        let is_signed = Verifier::default().charter(profile.directory().cluster, &charter).is_ok();
+        if !is_signed || charter.site != profile.key().public() {
+            return Err(cannot_serve(profile, "the charter is for another key, or another cluster").into());
+        }
+        let terms = Arc::new(Terms::new(address.unwrap_or(listens_at.into()), quota));
+        let provider = Provider::new(provider, format!("{}/signed-in", terms.address));
+        Ok(Self {
+            provider: provider.map_err(cannot_start)?,
+            members: Members::new(host.clone(), charter, Arc::clone(&terms)),
+            host,
+            terms,
+            sessions: Sessions::default(),
+            secret: new_secret(),
+            exchanges: std::array::from_fn(|_| Semaphore::new(EXCHANGES_OF_A_QUEUE)),
+            has_visitors: Notify::new(),
+        })
+    }
+
+    pub fn address(&self) -> &str {
+        &self.terms.address
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        self.provider.check().await;
+        self.has_visitors.notified().await;
+        self.host.handle.clone().keep_warm().await;
+    }
+
+    fn is_https(&self) -> bool {
+        self.address().starts_with("https:")
+    }
+
+    /// A browser lets only this very host, over HTTPS, set a cookie whose name has that prefix.
+    fn name_of(&self, cookie: Cookie) -> &'static str {
+        match (cookie, self.is_https()) {
+            (Cookie::Session, true) => "__Host-keel",
+            (Cookie::Attempt, true) => "__Host-keel-attempt",
+            (Cookie::Session, false) => "keel-lab",
+            (Cookie::Attempt, false) => "keel-lab-attempt",
+        }
+    }
+
+    fn cookies<'a>(&self, cookie: Cookie, headers: &'a HeaderMap) -> impl Iterator<Item = &'a str> + use<'a> {
+        cookies_named(self.name_of(cookie), headers)
+    }
+
+    /// Sends the browser on, with a cookie that lasts until it closes.
+    fn redirect(&self, to: &str, cookie: Cookie, value: &str) -> Response {
+        let secure = if self.is_https() { "; Secure" } else { "" };
+        let cookie = format!("{}={value}; Path=/; HttpOnly; SameSite=Lax{secure}", self.name_of(cookie));
+        ([(header::SET_COOKIE, cookie)], Redirect::to(to)).into_response()
+    }
+
+    fn signed(&self, headers: &HeaderMap) -> Option<Signed> {
+        self.cookies(Cookie::Session, headers).find_map(|cookie| self.sessions.find(cookie))
+    }
+
+    fn derive(&self, purpose: &str, from: &str) -> Hash {
+        Hash::of("keel web sign-in", &(&self.secret, purpose, from))
+    }
+}
+
+fn cannot_start(error: io::Error) -> Error {
+    keel::raw::Cause::io("cannot use the provider")(error).into()
+}
+
+pub fn routes(lab: Arc<Lab>) -> Router {
+    let is_https = lab.is_https();
+    Router::new()
+        .route("/sign-in", get(sign_in::begin))
+        .route("/signed-in", get(sign_in::finish))
+        .route(
+            "/join",
+            get(sign_in::offer).post(sign_in::join).layer(DefaultBodyLimit::max(INVITATION_BYTES)),
+        )
+        .route("/sign-out", post(sign_in::sign_out))
+        .route("/welcome/{ticket}", get(welcome))
+        .fallback(to_her_pages)
+        .with_state(lab)
+        .layer(map_response(move |mut response: Response| async move {
+            if is_https {
+                let year = HeaderValue::from_static("max-age=31536000");
+                response.headers_mut().insert(header::STRICT_TRANSPORT_SECURITY, year);
+            }
+            response
+        }))
+}
+
+async fn to_her_pages(State(lab): State<Arc<Lab>>, request: Request) -> Response {
+    let is_top = request.uri().path() == "/";
+    match lab.signed(request.headers()) {
+        Some(Signed::Member(_)) if is_top => Redirect::to("/projects").into_response(),
+        Some(Signed::Member(member)) => member.routes.clone().oneshot(request).await.into_response(),
+        _ if is_top => pages::entrance(lab.members.group(), None).into_response(),
+        _ => {
+            let wanted = request.uri().path_and_query().filter(|_| request.method() == Method::GET);
+            let page = pages::entrance(lab.members.group(), Some(wanted.map_or("/", |it| it.as_str())));
+            (StatusCode::FORBIDDEN, page).into_response()
+        }
+    }
+}
+
+/// What `keel login` waits for. It is of no use without the ticket's secret.
+async fn welcome(State(lab): State<Arc<Lab>>, Path(ticket): Path<String>) -> Result<Response> {
+    Ok(match lab.terms.welcome_for(ticket.parse().map_err(|_| Failure::malformed("that is no ticket"))?) {
+        Some(text) => text.into_response(),
+        None => StatusCode::NO_CONTENT.into_response(),
+    })
+}

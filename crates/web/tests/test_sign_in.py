@@ -1,0 +1,220 @@
+"""A lab's site: who gets in, as whom, and what ends that."""
+
+import base64
+import contextlib
+import http.server
+import json
+import re
+import secrets
+import subprocess
+import threading
+import time
+from urllib.parse import parse_qs, urlencode, urlsplit
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from harness import PATIENCE_S
+from lab import Client, Lab, demo_provider
+
+
+@pytest.fixture
+def lab(cluster, tmp_path):
+    return Lab(cluster, tmp_path, "lab" + secrets.token_hex(3), invitations=3)
+
+
+@pytest.fixture
+def site(cluster, lab):
+    lab.start_site(f"{lab.group}-site", demo_provider(cluster))
+    return lab
+
+
+def member(site, name):
+    client = Client(site)
+    assert client.sign_in(name).to == f"{site.url}/projects"
+    return client
+
+
+def members_of(site):
+    return sorted(json.loads(line)["name"] for line in site.cluster.keel("group", "members", site.group, "--json").splitlines())
+
+
+def log_in(site, client, home):
+    environment = site.cluster.environment | {"KEEL_HOME": str(home), "SSL_CERT_FILE": str(site.trusted)}
+    with subprocess.Popen(["keel", "login", site.url, "--device", "laptop"], env=environment, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as login:
+        code = next(line for line in login.stderr if re.fullmatch(r"\s+\w{64}\s", line))
+        assert client.ask("/devices", {"code": code}).status == 303
+        assert login.wait(PATIENCE_S) == 0, login.stderr.read()
+    return {"KEEL_HOME": str(home)}
+
+
+def is_denied(cluster, environment, project):
+    listing = subprocess.run(["keel", "ls", f"keel://{project}"], env=cluster.environment | environment, capture_output=True, text=True)
+    return listing.returncode != 0 and "right" in listing.stderr
+
+
+def test_people_are_enrolled_within_the_allowance_and_found_again(cluster, site):
+    ada = member(site, "Ada")
+    key = ada.key()
+    assert ada.ask("/projects", {"name": site.group, "home": "hamburg"}).status == 303
+    assert "50" in cluster.keel("project", "show", site.group, KEEL_HOME=str(next((site.profile / "people").iterdir()))).decode()
+    # Another account whose name looks the same is another person.
+    twin = member(site, "ada")
+    assert twin.ask(f"/projects/{site.group}").status == 403
+    member(site, "Zoë@uni.example")
+    refused = Client(site).sign_in("late")
+    assert refused.status == 403 and "may enrol nobody more" in refused.text
+    assert members_of(site) == [f"{name}@{site.group}" for name in ["ada2", "ada", "zoe"]]
+    assert len(list((site.profile / "people").iterdir())) == 3
+
+    site.restart()
+    assert ada.ask("/projects").status == 403
+    assert member(site, "Ada").key() == key
+
+
+def test_revoking_the_site_ends_all_that_it_let_in_and_the_next_site_finds_the_same_people(cluster, site, tmp_path):
+    ada = member(site, "ada")
+    ada.ask("/projects", {"name": site.group, "home": "hamburg"})
+    laptop = log_in(site, ada, tmp_path / "laptop")
+    cluster.keel("cp", "-", f"keel://{site.group}/note", stdin=b"mine", **laptop)
+    note = f"/projects/{site.group}/content?path=note"
+    assert ada.ask(note).body == b"mine" and "laptop" in ada.ask("/devices").text
+
+    cluster.keel("admin", "revoke", f"{site.group}-site", "--yes")
+    assert ada.ask(note).status == 403 and is_denied(cluster, laptop, site.group)
+    assert Client(site).sign_in("ada").status == 403
+
+    site.start_site(f"{site.group}-next", demo_provider(cluster))
+    assert member(site, "ada").ask(note).body == b"mine"
+    assert members_of(site) == [f"ada@{site.group}"]
+
+
+def test_a_key_that_she_has_ended_takes_its_sessions_along_and_a_leaver_stays_out(cluster, site, tmp_path):
+    stolen = member(site, "ada")
+    stolen.ask("/projects", {"name": site.group, "home": "hamburg"})
+    laptop = log_in(site, stolen, tmp_path / "laptop")
+    cluster.keel("device", "rm", stolen.key(), "--yes", **laptop)
+    ada = member(site, "ada")
+    assert [it.ask(f"/projects/{site.group}").status for it in [ada, stolen]] == [200, 403]
+    assert stolen.ask("/devices", {"code": "ab" * 32}).status == 403
+
+    cluster.keel("group", "end-devices", site.group, f"ada@{site.group}", "--yes", KEEL_HOME=str(site.profile))
+    assert ada.ask(f"/projects/{site.group}").status == 403
+    assert "has been ended" in Client(site).sign_in("ada").text
+
+
+def test_someone_with_a_key_of_her_own_invites_the_site_and_outlasts_it(cluster, site, browser, tmp_path):
+    own = {"KEEL_HOME": str(cluster.enrol(f"vera-{site.group}", tmp_path))}
+    cluster.keel("project", "create", site.group, **own)
+    cluster.keel("device", "invite", "--out", tmp_path / "device.invite", **own)
+    browser.get(f"{site.url}/projects/{site.group}?path=")
+    browser.press("Sign in")
+    browser.find("#username").send_keys("vera\t", cluster.environment["KEEL_LAB_PASSWORD"], "\n")
+    browser.find("summary").click()
+    browser.find("#invitation-file").send_keys(str(tmp_path / "device.invite"))
+    browser.press("Use this account")
+    browser.shows("This folder is empty")
+    assert members_of(site) == []
+
+    cluster.keel("admin", "revoke", f"{site.group}-site", "--yes")
+    browser.refresh()
+    browser.shows("Not allowed")
+    assert len(cluster.keel("device", "ls", **own).splitlines()) == 1 and not is_denied(cluster, own, site.group)
+
+
+def test_forms_redirects_and_cookies_resist_forgery(site):
+    ada, mallory = member(site, "ada"), Client(site)
+    # Mallory stops short of the site, and has Ada's browser finish his sign-in.
+    back = mallory.visit_provider("mallory")
+    ada.ask("/sign-in")
+    assert [ada.ask(back).status, Client(site).ask(back).status] == [403, 403]
+    # Nor does a code that he has overheard work with his own attempt.
+    code = parse_qs(urlsplit(Client(site).visit_provider("ada")).query)["code"][0]
+    assert mallory.ask(re.sub(r"code=\w+", f"code={code}", back)).status == 403
+
+    for elsewhere in ["//evil.example", "https://evil.example", "@evil.example", "/\\evil.example", "/projects\r\nSet-Cookie: a=b"]:
+        client = Client(site)
+        back = client.visit_provider("ada", elsewhere)
+        answer = client.ask(back)
+        assert answer.to == f"{site.url}/projects"
+        assert client.ask(back).status == 403, "a code works twice"
+    assert re.fullmatch(r"__Host-keel=\w{40}; Path=/; HttpOnly; SameSite=Lax; Secure", answer.headers["Set-Cookie"])
+    assert answer.headers["Strict-Transport-Security"]
+
+    for form in ["/projects", "/devices", "/devices/end", "/join", "/sign-out"]:
+        assert "did not come from" in ada.ask(form, {}, **{"Sec-Fetch-Site": "same-site"}).text
+    assert ada.ask("/devices", {"code": "ab" * 32}).status == 303
+    assert member(site, "mallory").ask("/devices", {"code": "ab" * 32}).status == 409
+
+    assert client.ask("/sign-out", {}).status == 303
+    assert ada.ask("/projects").status == 403
+    assert "prompt=login" in client.ask("/sign-in").to
+
+
+def encoded(data):
+    return base64.urlsafe_b64encode(data if isinstance(data, bytes) else json.dumps(data).encode()).decode().rstrip("=")
+
+
+@contextlib.contextmanager
+def careless_provider():
+    """It answers each code with the token that the code itself is."""
+    keys = [Ed25519PrivateKey.generate()]
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            issuer = f"http://127.0.0.1:{self.server.server_port}"
+            if self.path == "/keys":
+                return self.answer(keys=[dict(kty="OKP", crv="Ed25519", x=encoded(keys[0].public_key().public_bytes_raw()))])
+            places = dict(authorization_endpoint=f"{issuer}/in", token_endpoint=f"{issuer}/token", jwks_uri=f"{issuer}/keys")
+            kinds = dict(response_types_supported=["code"], subject_types_supported=["public"])
+            self.answer(issuer=issuer, **places, **kinds, id_token_signing_alg_values_supported=["EdDSA", "none"])
+
+        def do_POST(self):
+            form = parse_qs(self.rfile.read(int(self.headers["Content-Length"])).decode())
+            self.answer(access_token="a", token_type="Bearer", id_token=form["code"][0])
+
+        def answer(self, **fields):
+            self.send_response(200)
+            self.send_header("Content-Type", "application/json")
+            self.end_headers()
+            self.wfile.write(json.dumps(fields).encode())
+
+        def log_message(self, *_):
+            pass
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}", keys
+        server.shutdown()
+
+
+def test_only_a_sound_token_for_this_site_and_this_attempt_signs_anyone_in(lab):
+    with careless_provider() as (issuer, keys):
+        lab.start_site(f"{lab.group}-site", {"issuer": issuer, "client_id": "keel", "client_secret": "s", "require.groups": "ocean"})
+
+        def status(key=None, alg="EdDSA", **changes):
+            client = Client(lab)
+            asked = {name: value for name, [value] in parse_qs(urlsplit(client.ask("/sign-in").to).query).items()}
+            now = int(time.time())
+            claims = dict(iss=issuer, aud="keel", sub="1", nonce=asked["nonce"], iat=now, exp=now + 600, groups=["ice", "ocean"])
+            signed = f"{encoded({'alg': alg})}.{encoded(claims | changes)}"
+            signature = b"" if alg == "none" else (key or keys[0]).sign(signed.encode())
+            return client.ask("/signed-in?" + urlencode({"state": asked["state"], "code": f"{signed}.{encoded(signature)}"})).status
+
+        assert status() == 303
+        flaws = dict(key=Ed25519PrivateKey.generate(), alg="none", iss="https://evil.example", aud="other", nonce="0", exp=1, groups=["oceans"])
+        assert {name: status(**{name: flaw}) for name, flaw in flaws.items()} == dict.fromkeys(flaws, 403)
+        keys[0] = Ed25519PrivateKey.generate()
+        time.sleep(2.5)
+        assert status() == 303, "the provider's new key is not fetched"
+
+
+def test_the_demos_lab_needs_no_set_up(cluster, browser):
+    browser.get(cluster.environment["KEEL_LAB_URL"])
+    browser.press("Sign in")
+    browser.find("#username").send_keys("Ada\twrong\n")
+    browser.shows("not the demo's password")
+    browser.find("#username").send_keys("Ada\t", cluster.environment["KEEL_LAB_PASSWORD"], "\n")
+    browser.shows("ada@demo-lab")
+    browser.press("Create my account")
+    browser.shows("Writer", "a[href*=demo]")
