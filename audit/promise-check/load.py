@@ -382,8 +382,8 @@ class Site:
         return line, headers, said
 
     def get(self, file):
-        line, _, said = self.call("get", file, "GET", "latest", outcome="failed")
-        if line["status"] == 200 and not (page := json.loads(said))["live"]:
+        line, _, said = self.call("get", file, "POST", "latest", body=b'[{"name": ""}]', outcome="failed")
+        if line["status"] == 200 and not (page := json.loads(said)[0])["live"]:
             line.update(outcome="absent", version=int(page["latest"]))
         elif line["status"] == 200:
             second, headers, data = self.call("get", file, "GET", "content", f"&version={page['latest']}", outcome="failed")

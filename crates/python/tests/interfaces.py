@@ -207,7 +207,7 @@ class Web(Interface):
         return f"{self.projects}/{project}{page}?{urlencode({'id': self.shown[project], 'path': path} | query)}"
 
     def save(self, address, data):
-        latest = re.search(r'"latest":"(\d+)"', self.call(self.url(address, "/latest")))[1]
+        latest = re.search(r'"latest":"(\d+)"', self.call(self.url(address, "/latest"), "POST", b'[{"name": ""}]'))[1]
         self.call(self.url(address, "/content", latest=latest), "PUT", data)
 
     def create(self, address, data):

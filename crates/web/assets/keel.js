@@ -4,11 +4,20 @@
 const REFRESH_MS = 2000;
 
 // A browser opens six connections to a host, and the pages need some of them.
-const PARALLEL_UPLOADS = 4;
+const PARALLEL_UPLOADS = 3;
+
+// Each request waits for a round trip between sites, so small files travel together.
+const SMALL_BYTES = 128 << 10;
+const BATCH_FILES = 256;
+const BATCH_BYTES = 2 << 20;
+const FILES_UNDER_WAY = 3 * BATCH_FILES;
 
 const CONFLICT = 409;
 // A larger file is not sent a second time.
 const RESENT_BYTES = 8_000_000;
+
+const SILENT = "Not saved, since keel web does not answer. Once it runs again, open its address and try again.";
+const BROKEN = "The connection broke. The file's history shows whether it was saved.";
 
 const parse = (html) => new DOMParser().parseFromString(html, "text/html");
 const failureIn = (html) => parse(html).getElementById("failure")?.textContent ?? "keel web gave no reason";
@@ -60,8 +69,91 @@ async function keepFresh(pause, warning) {
 // The page has paths as the hex of their bytes, which HTML cannot alter, and which sorts as Keel sorts them.
 const hex = (text) => Array.from(new TextEncoder().encode(text), (byte) => byte.toString(16).padStart(2, "0")).join("");
 
+// Runs a few jobs at a time, in order.
+class Lanes {
+  #free;
+  #waiting = [];
+
+  constructor(count) {
+    this.#free = count;
+  }
+
+  async run(job) {
+    if (this.#free > 0) this.#free -= 1;
+    else await new Promise((resolve) => this.#waiting.push(resolve));
+    try {
+      return await job();
+    } finally {
+      if (this.#waiting.length > 0) this.#waiting.shift()();
+      else this.#free += 1;
+    }
+  }
+}
+
+// Gathers items until a lane is free. `send` gives a result for each item of a batch.
+class Batches {
+  #lanes;
+  #send;
+  #open;
+
+  constructor(lanes, send) {
+    this.#lanes = lanes;
+    this.#send = send;
+  }
+
+  async add(item, bytes = 0) {
+    const isFull = (batch) => batch.items.length === BATCH_FILES || batch.bytes + bytes > BATCH_BYTES;
+    if (!this.#open || isFull(this.#open)) this.#open = this.#begin();
+    const batch = this.#open;
+    const place = batch.items.push(item) - 1;
+    batch.bytes += bytes;
+    return (await batch.results)[place];
+  }
+
+  #begin() {
+    const batch = { items: [], bytes: 0 };
+    batch.results = this.#lanes.run(async () => {
+      // The other files of one drop come before this ends.
+      await new Promise((resolve) => setTimeout(resolve));
+      if (this.#open === batch) this.#open = undefined;
+      return this.#send(batch.items);
+    });
+    return batch;
+  }
+}
+
+// Resolves to the answer's JSON. `silence` is what to say if there is no answer.
+async function post(address, body, silence) {
+  const response = await fetch(address, { method: "POST", body }).catch((cause) => {
+    throw new Error(silence, { cause });
+  });
+  if (!response.ok) throw new Error(failureIn(await response.text()));
+  return response.json();
+}
+
+// Resolves to a receipt for each. A file that cannot be read, or was cancelled, must not stop the others.
+async function putMany(address, uploads) {
+  const contents = await Promise.all(uploads.map(({ file }) => file.arrayBuffer().catch(() => undefined)));
+  const sent = uploads.map((upload, place) => ({ upload, content: contents[place] }));
+  const going = sent.filter(({ upload, content }) => content && !upload.signal.aborted);
+  for (const { upload } of going) showAsSent(upload.row);
+  const list = going.map(({ upload, content }) => ({ name: upload.path, latest: upload.latest, size: content.byteLength }));
+  const body = new Blob([`${JSON.stringify(list)}\n`, ...going.map(({ content }) => content)]);
+  const receipts = await post(address, body, BROKEN);
+  return sent.map((it) => receipts[going.indexOf(it)] ?? { words: it.content ? "Cancelled." : "It cannot be read." });
+}
+
+// All the bytes have left, so the save can no longer be called back.
+function showAsSent(row) {
+  row.querySelector("button").disabled = true;
+  row.querySelector(".state").textContent = "Waiting for signatures";
+}
+
 class Uploads {
   #panel;
+  #lanes = new Lanes(PARALLEL_UPLOADS);
+  #lookups = new Batches(new Lanes(2), (asked) => post(this.#panel.dataset.latest, JSON.stringify(asked), SILENT));
+  #small = new Batches(this.#lanes, (uploads) => putMany(this.#panel.dataset.files, uploads));
   // By path, the last version that this page saved.
   #saved = new Map();
   #waiting = [];
@@ -88,7 +180,7 @@ class Uploads {
     }
     this.#panel.hidden = this.#counts.total === 0;
     this.#summarise();
-    while (this.#running < PARALLEL_UPLOADS && this.#waiting.length > 0) this.#work();
+    while (this.#running < FILES_UNDER_WAY && this.#waiting.length > 0) this.#work();
   }
 
   async #work() {
@@ -109,19 +201,11 @@ class Uploads {
   }
 
   async #save(upload, isRetry = false) {
-    const name = encodeURIComponent(upload.path);
     const path = this.#panel.dataset.folder + hex(upload.path);
     // The page has a moment for each ring, which begins with that ring's first path.
     const moment = this.#panel.dataset.shown.split(",").findLast((part) => part.split(".")[0] <= path);
-    const address = `${this.#panel.dataset.latest}${name}&shown=${moment}`;
-    const response = await fetch(address, { signal: upload.signal }).catch((error) => {
-      upload.signal.throwIfAborted();
-      throw new Error("Not saved, since keel web does not answer. Start it again, and open the address that it prints.", {
-        cause: error,
-      });
-    });
-    if (!response.ok) throw new Error(failureIn(await response.text()));
-    const { latest, live, author, newer } = await response.json();
+    const { latest, live, author, newer } = await this.#lookups.add({ name: upload.path, shown: moment });
+    upload.signal.throwIfAborted();
     if (live && upload.path.endsWith("/")) return "The folder exists.";
     const shown = upload.batch.shown.get(path);
     if (latest !== this.#saved.get(path) && (shown ? latest !== shown : newer)) {
@@ -135,17 +219,16 @@ class Uploads {
       if (!answers.has(whose)) answers.set(whose, this.#ask(upload.path, latest, newer));
       if (!(await answers.get(whose))) throw new Error("Skipped, since it exists.");
     }
-    let receipt;
-    try {
-      receipt = await put(`${this.#panel.dataset.content}${name}&latest=${latest}`, upload);
-    } catch (error) {
-      // The nearest server had not heard of someone's new file. Now it has.
-      if (error.cause === CONFLICT && latest === "0" && !isRetry && upload.file.size <= RESENT_BYTES)
-        return this.#save(upload, true);
-      throw error;
-    }
-    this.#saved.set(path, receipt.querySelector("data").value);
-    return receipt.textContent;
+    const address = `${this.#panel.dataset.content}${encodeURIComponent(upload.path)}&latest=${latest}`;
+    const { status, words, version } = await (upload.file.size <= SMALL_BYTES
+      ? this.#small.add({ ...upload, latest }, upload.file.size)
+      : this.#lanes.run(() => put(address, upload)));
+    // The nearest server had not heard of someone's new file. Now it has.
+    if (status === CONFLICT && latest === "0" && !isRetry && upload.file.size <= RESENT_BYTES)
+      return this.#save(upload, true);
+    if (!version) throw new Error(words);
+    this.#saved.set(path, version);
+    return words;
   }
 
   async #ask(path, version, newer) {
@@ -167,7 +250,7 @@ class Uploads {
 
 // Resolves to the receipt. `fetch` cannot tell how much of a body it has sent, so this uses XMLHttpRequest.
 function put(address, { file, row, signal }) {
-  const [bar, state, cancel] = ["progress", ".state", "button"].map((part) => row.querySelector(part));
+  const [bar, state] = ["progress", ".state"].map((part) => row.querySelector(part));
   return new Promise((resolve, reject) => {
     signal.throwIfAborted();
     const request = new XMLHttpRequest();
@@ -176,18 +259,14 @@ function put(address, { file, row, signal }) {
       bar.value = total > 0 ? loaded / total : 1;
       state.textContent = `${Math.floor(100 * bar.value)}%`;
     };
-    request.upload.onload = () => {
-      // All the bytes have left, so the save can no longer be called back.
-      cancel.disabled = true;
-      state.textContent = "Waiting for signatures";
+    request.upload.onload = () => showAsSent(row);
+    request.onload = () => {
+      const { status, responseText } = request;
+      resolve(status === 200 ? JSON.parse(responseText) : { status, words: failureIn(responseText) });
     };
-    request.onload = () =>
-      request.status === 200
-        ? resolve(parse(request.responseText).body)
-        : reject(new Error(failureIn(request.responseText), { cause: request.status }));
     request.onabort = () =>
       reject(new Error("Cancelled. If it was nearly sent, its history shows whether it was saved."));
-    request.onerror = () => reject(new Error("The connection broke. The file's history shows whether it was saved."));
+    request.onerror = () => reject(new Error(BROKEN));
     request.open("PUT", address);
     request.send(file);
   });
@@ -205,7 +284,7 @@ async function filesIn(entry) {
 }
 
 function acceptUploads(uploads) {
-  for (const picker of document.querySelectorAll("input[type=file]")) {
+  for (const picker of document.querySelectorAll("#pick-files, #pick-folder")) {
     picker.addEventListener("change", () => {
       uploads.add([...picker.files].map((file) => ({ file, path: file.webkitRelativePath || file.name })));
       document.getElementById("picked").hidden = !picker.webkitdirectory;
@@ -252,6 +331,11 @@ addEventListener("submit", (event) => {
   if (sentForms.has(form) || (question && !confirm(question))) event.preventDefault();
   else if (form.method === "post") sentForms.add(form);
 });
+
+for (const note of document.querySelectorAll("[data-if-broken]")) {
+  const image = note.previousElementSibling;
+  image.decode().catch(() => ([image.hidden, note.hidden] = [true, false]));
+}
 
 // A form cannot send a file's text as an ordinary field.
 for (const picker of document.querySelectorAll("[data-fills]")) {

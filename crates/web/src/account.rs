@@ -197,6 +197,23 @@ impl Target {
         Ok(self.project.right_at(&self.path).await?)
     }
 
+    /// After a conflict, says who has changed the file.
+    pub async fn explain(&self, path: &str, error: keel::Error) -> Failure {
+        let Some(number) = error.latest() else { return error.into() };
+        let Ok(Certified { value: Some(version), .. }) =
+            self.project.nearby().look_up(path, Some(number)).await
+        else {
+            return error.into();
+        };
+        let who = &self.keel().identities(vec![version.author]).await[&version.author];
+        let who = if who.person == self.keel().person() { "you".into() } else { who.to_string() };
+        let done = if version.content.is_some() { "saved" } else { "deleted" };
+        let advice = format!(
+            "the file is now at version {number}, {done} by {who}, so nothing was changed; look at it, and try again"
+        );
+        Failure::new(StatusCode::CONFLICT, advice)
+    }
+
     /// The version that the address names, which may be a delete, and the certified answer that it came in.
     pub async fn version(&self) -> Result<(Version, Certified<Option<Version>>)> {
         let found = self.project.look_up(&self.path, self.number).await?;

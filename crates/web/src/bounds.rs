@@ -44,6 +44,12 @@ pub struct Turns {
 /// It is given back when it is dropped.
 pub type Turn = OwnedSemaphorePermit;
 
+/// The turns of a long job. A short one has none.
+#[derive(Default)]
+pub struct LongJob {
+    _turns: Option<[Turn; 2]>,
+}
+
 impl Default for Turns {
     fn default() -> Self {
         Self::among(Arc::new(Semaphore::new(LONG_JOBS)))
@@ -71,8 +77,8 @@ impl Turns {
         Arc::clone(&self.zips).try_acquire_owned().map_err(busy)
     }
 
-    pub async fn long_job(&self) -> [Turn; 2] {
-        [take(&self.long_job).await, take(&self.all_long_jobs).await]
+    pub async fn long_job(&self) -> LongJob {
+        LongJob { _turns: Some([take(&self.long_job).await, take(&self.all_long_jobs).await]) }
     }
 }
 

@@ -1,23 +1,18 @@
-//! Requests that move bytes: a file in either direction, its certificate, and the evidence against a liar.
+//! Downloads: a file, its certificate, and the evidence against a liar.
 
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
 use keel_proof::Document;
-use maud::Markup;
 use serde::Deserialize;
-use tokio_util::io::StreamReader;
 
 use crate::account::{Account, Target};
-use crate::bounds::unless_stalled;
 use crate::failure::{Failure, Result};
-use crate::folders::Page;
-use crate::forms::Seen;
 use crate::guard::CONTENT_POLICY;
 use crate::links::escape_name;
 use crate::pages;
@@ -33,7 +28,7 @@ pub struct Accused {
 
 /// A response that the browser saves as a file, or draws in an `<img>`. In neither case does a script in an SVG
 /// run.
-fn attachment(name: &str, media_type: &str, body: impl Into<Body>) -> Response {
+pub fn attachment(name: &str, media_type: &str, body: impl Into<Body>) -> Response {
     let headers = [
         (header::CONTENT_TYPE, media_type.to_owned()),
         (header::CONTENT_DISPOSITION, format!("attachment; filename*=UTF-8''{}", escape_name(name))),
@@ -78,33 +73,6 @@ fn wanted_range(request: &HeaderMap, tag: &ETag, size: u64) -> Option<Range<u64>
         _ => return None,
     };
     (!range.is_empty()).then_some(range)
-}
-
-/// Tells the script which version an upload would replace: its number, whether it is a live file, its author, and whether it
-/// was made after the page was shown.
-pub async fn latest(target: Target, Query(page): Query<Page>) -> Result<impl IntoResponse> {
-    let path = target.path();
-    let mut found = target.project.nearby().look_up(path, None).await?;
-    // The ring checks the number. Only a question to the user needs a fresh answer.
-    if found.is_some() {
-        found = target.project.fresh().look_up(path, None).await?;
-    }
-    let is_live = found.as_ref().is_some_and(|version| version.content.is_some());
-    let number = found.as_ref().map_or(0, |version| version.number.0);
-    let author = found.as_ref().map(|version| version.author.to_string()).unwrap_or_default();
-    let shown = page.shown()?;
-    let is_newer = found.as_ref().is_some_and(|it| shown.is_none_or(|shown| shown.is_before(path, it)));
-    let json = format!(r#"{{"latest":"{number}","live":{is_live},"author":"{author}","newer":{is_newer}}}"#);
-    Ok(([(header::CONTENT_TYPE, "application/json")], json))
-}
-
-/// Saves the request's body. A body that is cut short is an error, and saves nothing.
-pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Result<Markup> {
-    let _turn = target.account.turns.upload().await;
-    let _share = target.account.budget.for_upload(body.size_hint().upper()).await;
-    let bytes = StreamReader::new(unless_stalled(body));
-    let saved = target.project.write_from(target.path(), bytes, seen.condition()).await?;
-    Ok(pages::receipt(&target, &saved))
 }
 
 /// Serves the same file as `keel certificate export` writes.

@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use keel::raw::Cause;
 use keel::{Error, ErrorKind};
 
 use crate::document;
@@ -11,9 +12,9 @@ use crate::document;
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
 pub struct Failure {
-    status: StatusCode,
+    pub status: StatusCode,
     heading: &'static str,
-    detail: String,
+    pub detail: String,
 }
 
 impl Failure {
@@ -54,6 +55,10 @@ impl From<Error> for Failure {
         } else if let Some(obstacle) = error.obstacle() {
             let (name, kind) = obstacle.strip_suffix('/').map_or((obstacle, "file"), |name| (name, "folder"));
             format!("{name} is a {kind} here, and a file and a folder cannot share a name")
+        } else if let Cause::Unavailable(_) = error.as_raw() {
+            "too few of the project's servers have answered; try again soon. The page Cluster shows which are down".into()
+        } else if error.ticket().is_some() {
+            "too few of the project's servers have answered, and the change may yet be made; look before you try again".into()
         } else {
             error.to_string()
         };
@@ -61,8 +66,8 @@ impl From<Error> for Failure {
     }
 }
 
-impl From<keel::raw::Cause> for Failure {
-    fn from(cause: keel::raw::Cause) -> Self {
+impl From<Cause> for Failure {
+    fn from(cause: Cause) -> Self {
         Error::from(cause).into()
     }
 }

@@ -1,22 +1,32 @@
-//! Creating and deleting a folder.
+//! Creating a folder, and the changes to many files: deleting, restoring and moving.
 
 use axum::Form;
 use axum::extract::Query;
 use axum::http::StatusCode;
-use axum::response::Redirect;
-use keel::plan::{Consent, Plan, Removal};
-use keel::{ErrorKind, Shown};
+use axum::response::{Redirect, Response};
+use keel::plan::{Consent, Existing, Plan, Removal, Restore, Source};
+use keel::raw::is_plain_path;
+use keel::{ErrorKind, Scan, Shown};
 use serde::Deserialize;
 
 use crate::account::Target;
+use crate::bounds::LongJob;
 use crate::failure::{Failure, Result};
+use crate::pages::{folder_of, name_of};
+use crate::zip;
 
-/// The most files and folders that the site deletes in one go.
-const MOST_DELETED: usize = 10_000;
+/// The most files and folders that the site changes in one go.
+const MOST_CHANGED: usize = 10_000;
 
 #[derive(Deserialize)]
 pub struct NewFolder {
     name: String,
+}
+
+#[derive(Deserialize)]
+pub struct Destination {
+    name: String,
+    folder: String,
 }
 
 /// The digest of the plan that the user agreed to.
@@ -31,21 +41,37 @@ pub struct Page {
     shown: Option<String>,
 }
 
+/// A plan, with the turn that covers its memory.
+pub struct Planned {
+    pub plan: Plan,
+    _turn: LongJob,
+}
+
 impl Page {
     pub fn shown(&self) -> Result<Option<Shown>> {
         self.shown.as_deref().map(str::parse).transpose().map_err(Failure::malformed)
     }
 }
 
+fn require_a_name(name: &str) -> Result<()> {
+    if matches!(name, "" | "." | "..") || name.contains('/') {
+        return Err(Failure::malformed("a name cannot be empty, be . or .., or hold a /"));
+    }
+    Ok(())
+}
+
 pub async fn create(target: Target, Form(form): Form<NewFolder>) -> Result<Redirect> {
     let target = target.into_folder();
-    let name = form.name.trim();
-    if matches!(name, "" | "." | "..") || name.contains('/') {
-        return Err(Failure::malformed("a folder's name cannot be empty, be . or .., or hold a /"));
-    }
-    let path = format!("{}{name}/", target.path());
+    require_a_name(form.name.trim())?;
+    let path = format!("{}{}/", target.path(), form.name.trim());
     target.project.make_folder(&path).await?;
     Ok(Redirect::to(&target.links().folder(&path)))
+}
+
+pub async fn download(target: Target) -> Result<Response> {
+    let target = target.into_folder();
+    let account = &target.account;
+    zip::of_folder(target.project.clone(), target.path().into(), &account.turns, &account.budget).await
 }
 
 pub fn require_below_the_top(folder: &Target) -> Result<()> {
@@ -55,9 +81,10 @@ pub fn require_below_the_top(folder: &Target) -> Result<()> {
     Ok(())
 }
 
-pub async fn plan_delete(folder: &Target, shown: Option<Shown>) -> keel::Result<Plan> {
-    let removal = Removal::FoldersAsShown { shown, most: MOST_DELETED };
-    folder.project.fresh().plan_removal(&[folder.path()], removal).await
+pub async fn plan_delete(folder: &Target, shown: Option<Shown>) -> keel::Result<Planned> {
+    let _turn = folder.account.turns.long_job().await;
+    let removal = Removal::FoldersAsShown { shown, most: MOST_CHANGED };
+    Ok(Planned { plan: folder.project.fresh().plan_removal(&[folder.path()], removal).await?, _turn })
 }
 
 /// Deletes a folder, if it holds just what the user was told of.
@@ -65,30 +92,120 @@ pub async fn delete(target: Target, Query(agreed): Query<Agreed>) -> Result<Redi
     let target = target.into_folder();
     require_below_the_top(&target)?;
     match plan_delete(&target, None).await {
-        Ok(plan) => run_as_agreed(plan, &agreed).await?,
+        Ok(planned) => planned.as_agreed(&agreed, "deleted")?.run(Consent::Given, "deleted").await?,
         // The browser has sent the request again.
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         Err(error) => return Err(error.into()),
     }
-    let parent = target.path()[..target.path().len() - 1].rfind('/').map_or(0, |slash| slash + 1);
-    Ok(Redirect::to(&target.links().folder(&target.path()[..parent])))
+    Ok(Redirect::to(&target.links().folder(folder_of(target.path()))))
 }
 
-async fn run_as_agreed(plan: Plan, agreed: &Agreed) -> Result<()> {
-    if plan.digest().to_string() != agreed.contents {
-        let advice =
-            "the folder has changed since you were asked, so nothing was deleted; look at it, and try again";
-        return Err(Failure::new(StatusCode::CONFLICT, advice));
+pub async fn plan_restore(folder: &Target) -> Result<Planned> {
+    let _turn =
+        turn_for(folder, Scan::BelowWithDeleted, "restore its subfolders, or use `keel restore -r`").await?;
+    Ok(Planned {
+        plan: folder.project.fresh().plan_restore(folder.path(), Restore::DeletedInFolder).await?,
+        _turn,
+    })
+}
+
+/// Brings back the deleted files in a folder, if they are just those that the user was told of.
+pub async fn restore(target: Target, Query(agreed): Query<Agreed>) -> Result<Redirect> {
+    let target = target.into_folder();
+    let planned = plan_restore(&target).await?;
+    // If there is nothing to do, the browser has sent the request again.
+    if !planned.plan.steps().is_empty() {
+        planned.as_agreed(&agreed, "restored")?.run(Consent::Withheld, "restored").await?;
     }
-    let total = plan.steps().len();
-    // The task goes on if the browser leaves, which would otherwise leave half a folder.
-    let report = tokio::spawn(plan.run(Consent::Given, || {})).await.expect("a delete does not panic")?;
-    let left = total - report.done.len();
-    match report.into_result() {
-        Err(first) if left > 0 => {
-            let report = format!("{left} of its {total} files and folders were not deleted: {first}");
-            Err(Failure::new(Failure::status_of(&first), report))
+    Ok(Redirect::to(&target.links().folder(target.path())))
+}
+
+/// Renames or moves a file or a folder within its project. It replaces nothing.
+pub async fn rename(target: Target, Form(form): Form<Destination>) -> Result<Redirect> {
+    require_below_the_top(&target)?;
+    let from = target.path();
+    let is_folder = from.ends_with('/');
+    let to = format!("{}{}", form.folder_for(from)?, form.name_for(from)?) + if is_folder { "/" } else { "" };
+    if to != from {
+        let (source, _turn) = match is_folder {
+            true => (
+                Source::Folder(from),
+                turn_for(&target, Scan::Below, "move its subfolders, or use `keel mv -r`").await?,
+            ),
+            false => (Source::File(from), LongJob::default()),
+        };
+        let plan = target.project.plan_move(source, &target.project, &to, Existing::Refuse).await?;
+        Planned { plan, _turn }.run(Consent::Withheld, "moved").await?;
+    }
+    Ok(Redirect::to(&if is_folder { target.links().folder(&to) } else { target.links().file(&to) }))
+}
+
+impl Destination {
+    fn name_for<'a>(&'a self, from: &'a str) -> Result<&'a str> {
+        if is_unchanged(&self.name, name_of(from)) {
+            return Ok(name_of(from));
         }
-        result => Ok(result.map(drop)?),
+        require_a_name(self.name.trim()).map(|()| self.name.trim())
+    }
+
+    fn folder_for(&self, from: &str) -> Result<String> {
+        if is_unchanged(self.folder.strip_prefix('/').unwrap_or(&self.folder), folder_of(from)) {
+            return Ok(folder_of(from).into());
+        }
+        match self.folder.trim().trim_matches('/') {
+            "" => Ok(String::new()),
+            folder if is_plain_path(folder) => Ok(format!("{folder}/")),
+            _ => Err(Failure::malformed("give the folder's whole path, with no //, . or .. in it")),
+        }
+    }
+}
+
+/// A browser drops the line breaks from a field.
+fn is_unchanged(field: &str, shown: &str) -> bool {
+    field == shown.replace(['\r', '\n'], "")
+}
+
+/// Waits for a long job's turn, and refuses a folder that has too many names for a plan.
+async fn turn_for(folder: &Target, scan: Scan, advice: &str) -> Result<LongJob> {
+    let turn = folder.account.turns.long_job().await;
+    if folder.project.nearby().scan(folder.path(), scan).window(1, MOST_CHANGED + 1).await?.items.len()
+        > MOST_CHANGED
+    {
+        return Err(Failure::malformed(format!("this folder has over {MOST_CHANGED} names; {advice}")));
+    }
+    Ok(turn)
+}
+
+impl Planned {
+    fn as_agreed(self, agreed: &Agreed, done: &str) -> Result<Self> {
+        if self.plan.digest().to_string() != agreed.contents {
+            let advice = format!(
+                "the folder has changed since you were asked, so nothing was {done}; look at it, and try again"
+            );
+            return Err(Failure::new(StatusCode::CONFLICT, advice));
+        }
+        Ok(self)
+    }
+
+    async fn run(self, consent: Consent, done: &str) -> Result<()> {
+        // The task goes on if the browser leaves, which would otherwise leave half a folder.
+        let run = tokio::spawn(async move {
+            let Self { plan, _turn } = self;
+            plan.run(consent, || {}).await
+        });
+        let report = run.await.expect("a plan does not panic")?;
+        let failed: usize = report.failed.iter().map(|failure| failure.steps.len().max(1)).sum();
+        let left = failed + report.not_begun.len() + report.held.len();
+        let total = left + report.done.len();
+        match report.into_result() {
+            Err(first) if left > 0 && total > 1 => {
+                let Failure { status, detail, .. } = first.into();
+                Err(Failure::new(
+                    status,
+                    format!("{left} of its {total} files and folders were not {done}: {detail}"),
+                ))
+            }
+            result => Ok(result.map(drop)?),
+        }
     }
 }

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use axum::Form;
-use axum::extract::{Query, State};
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Redirect, Response};
 use keel::plan::{Consent, Intent, Restore};
-use keel::{Condition, ErrorKind, VersionNumber};
+use keel::raw::{Cause, PrivacyError};
+use keel::{AddedKeys, Condition, ErrorKind, Fingerprint, VersionNumber};
 use keel_proof::{Right, Setting};
 use serde::Deserialize;
 
@@ -44,6 +46,21 @@ pub struct Grant {
     right: Level,
     /// The right that the user has agreed to lower.
     had: Option<String>,
+    added: Option<Added>,
+}
+
+/// What becomes of the keys that a removed member had brought into a private project.
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Added {
+    Remove,
+    Keep,
+}
+
+#[derive(Deserialize)]
+pub struct Acceptance {
+    /// It may be the whole command, which ends in the fingerprint.
+    fingerprint: String,
 }
 
 #[derive(Deserialize)]
@@ -146,13 +163,16 @@ async fn unless_repeated(
             return Ok(latest);
         }
     }
-    Ok(saved?)
+    match saved {
+        Ok(number) => Ok(number),
+        Err(error) => Err(target.explain(target.path(), error).await),
+    }
 }
 
 pub async fn share(target: Target, Form(form): Form<Grant>) -> Result<Response> {
     let who = form.who.trim();
     let right = form.right.right();
-    let grant = match target.project.plan_grant(who, right, Intent::Unknowing).await {
+    let mut grant = match target.project.plan_grant(who, right, Intent::Unknowing).await {
         Err(error) if error.claimed_key().is_some() => return Err(error.into()),
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Invalid) => {
             let page = pages::people_after_a_slip(&target, who, right, &error).await?;
@@ -163,9 +183,34 @@ pub async fn share(target: Target, Form(form): Form<Grant>) -> Result<Response> 
     if grant.lowers() && form.had != Some(pages::form_word(grant.had())) {
         return Ok(pages::lower_right(&target, &grant).await.into_response());
     }
-    grant.run(Consent::Given).await?;
+    grant.added_keys = form.added.map(|added| match added {
+        Added::Remove => AddedKeys::Remove,
+        Added::Keep => AddedKeys::Keep,
+    });
+    if let Err(error) = grant.run(Consent::Given).await {
+        let Cause::Privacy(PrivacyError::AddedKeys(keys)) = error.as_raw() else { return Err(error.into()) };
+        return Ok(pages::added_keys(&target, &grant, keys).await.into_response());
+    }
     if target.keel().is_mine(&grant.key) && right.is_none() {
         return Ok(Redirect::to(&target.account.links().projects()).into_response());
     }
     Ok(Redirect::to(&with(&target.links().people(), "changed", grant.key)).into_response())
+}
+
+pub async fn accept(
+    State(account): State<Arc<Account>>,
+    Path(project): Path<String>,
+    Form(form): Form<Acceptance>,
+) -> Response {
+    let accepted = match form.fingerprint.split_whitespace().last().unwrap_or_default().parse::<Fingerprint>()
+    {
+        Ok(fingerprint) => account.keel.accept(&project, Some(&fingerprint)).await.map_err(Failure::from),
+        Err(_) => Err(Failure::malformed("that is not a whole fingerprint")),
+    };
+    match accepted {
+        Ok(()) => Redirect::to(&account.links().project(&project).folder("")).into_response(),
+        Err(failure) => {
+            (StatusCode::FORBIDDEN, pages::accept_again(&account, &project, &failure.detail)).into_response()
+        }
+    }
 }

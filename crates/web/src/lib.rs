@@ -6,7 +6,7 @@
 //! - `site` listens. `guard` limits what a browser may do with the answer, and on a user's own site checks her token.
 //! - `lab` does that on a lab's site, by OpenID Connect.
 //! - `routes` has the table of one person's routes, and `bounds` her share of the site.
-//! - `pages` renders HTML, `content` moves a file's bytes, and `folders` and `forms` make the other changes.
+//! - `pages` renders HTML, `content`, `zip` and `uploads` move bytes, and `folders` and `forms` make the other changes.
 //!
 //! [`keel_admin::monitor`] watches the cluster for the cluster's page. The browser gets one style sheet and one script, from
 //! `assets/`, which are served as they were written.
@@ -29,6 +29,8 @@ mod pages;
 mod retention;
 mod routes;
 mod site;
+mod uploads;
+mod zip;
 
 pub use demo_provider::DemoProvider;
 pub use keel_http::{Options, Tls};

@@ -111,7 +111,31 @@ impl ProjectLinks<'_> {
         with(&self.to("/certificate", path), "version", version)
     }
 
-    /// The script appends an escaped file name to this address, and to the next two.
+    pub fn zip(self, folder: &str) -> String {
+        self.to("/zip", folder)
+    }
+
+    pub fn activity(self, folder: &str) -> String {
+        self.to("/activity", folder)
+    }
+
+    pub fn accept(self) -> String {
+        self.to("/accept", "")
+    }
+
+    pub fn rename(self, path: &str) -> String {
+        self.to_change("/move", path)
+    }
+
+    pub fn restore_folder(self, folder: &str) -> String {
+        self.to_change("/restore-folder", folder)
+    }
+
+    pub fn upload_many_into(self, folder: &str) -> String {
+        self.to_change("/files", folder)
+    }
+
+    /// The script appends an escaped file name to this address, and to that of an author.
     pub fn upload_into(self, folder: &str) -> String {
         self.to_change("/content", folder)
     }

@@ -7,7 +7,7 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 
 use crate::account::Account;
-use crate::{bounds, content, folders, forms, pages};
+use crate::{bounds, content, folders, forms, pages, uploads};
 
 /// The caller lets only that person's requests through.
 pub fn routes_of(account: Arc<Account>) -> Router {
@@ -21,6 +21,10 @@ pub fn routes_of(account: Arc<Account>) -> Router {
         .route("/projects/{project}/delete", post(forms::delete))
         .route("/projects/{project}/delete-folder", get(pages::delete_folder).post(folders::delete))
         .route("/projects/{project}/restore", post(forms::restore))
+        .route("/projects/{project}/restore-folder", get(pages::restore_folder).post(folders::restore))
+        .route("/projects/{project}/move", get(pages::rename).post(folders::rename))
+        .route("/projects/{project}/activity", get(pages::activity))
+        .route("/projects/{project}/accept", post(forms::accept))
         .route("/projects/{project}/snapshots", get(pages::snapshots))
         .route("/projects/{project}/people", get(pages::people).post(forms::share))
         .route("/devices", get(pages::devices).post(forms::add_device))
@@ -28,8 +32,10 @@ pub fn routes_of(account: Arc<Account>) -> Router {
         .route("/cluster", get(pages::cluster))
         .route("/cluster/evidence", get(content::evidence))
         .route_layer(from_fn_with_state(Arc::clone(&account.turns), bounds::as_a_page))
-        .route("/projects/{project}/content", get(content::download).put(content::upload))
-        .route("/projects/{project}/latest", get(content::latest))
+        .route("/projects/{project}/content", get(content::download).put(uploads::upload))
+        .route("/projects/{project}/latest", post(uploads::latest))
+        .route("/projects/{project}/files", post(uploads::upload_many))
+        .route("/projects/{project}/zip", get(folders::download))
         .route_layer(from_fn_with_state(Arc::clone(&account.turns), bounds::count_as_open))
         .with_state(account)
 }

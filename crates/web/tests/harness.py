@@ -24,9 +24,9 @@ PATIENCE_S = 120
 TELL = "import json, os, sys; print(json.dumps(dict(os.environ)), flush=True); sys.stdin.read()"
 
 
-def eventually(what, find):
+def eventually(what, find, patience_s=PATIENCE_S):
     """Returns the first true result. A page may be replaced while it is being read, so a browser's error is a "not yet"."""
-    deadline, error = time.monotonic() + PATIENCE_S, None
+    deadline, error = time.monotonic() + patience_s, None
     while time.monotonic() < deadline:
         try:
             if found := find():

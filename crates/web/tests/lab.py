@@ -20,7 +20,11 @@ def free_port():
 
 
 def demo_provider(cluster):
-    return dict(issuer=cluster.environment["KEEL_LAB_ISSUER"], client_id="keel-demo", client_secret=cluster.environment["KEEL_LAB_PASSWORD"])
+    return dict(
+        issuer=cluster.environment["KEEL_LAB_ISSUER"],
+        client_id="keel-demo",
+        client_secret=cluster.environment["KEEL_LAB_PASSWORD"],
+    )
 
 
 class Lab:
@@ -36,12 +40,18 @@ class Lab:
         folder, key = self.folder / name, self.folder / "lab.key"
         folder.mkdir()
         self.profile = self.cluster.enrol(name, folder)
-        self.cluster.keel("admin", "group", self.group, "--manager", name, "--invitations", str(self.invitations), "--yes")
+        self.cluster.keel(
+            "admin", "group", self.group, "--manager", name, "--invitations", str(self.invitations), "--yes"
+        )
         is_first = [] if key.exists() else ["--new-key"]
-        self.cluster.keel("group", "charter", self.group, name, "--lab-key", key, *is_first, "--out", folder / "charter.keel")
+        self.cluster.keel(
+            "group", "charter", self.group, name, "--lab-key", key, *is_first, "--out", folder / "charter.keel"
+        )
         self.listen, self.settings = f"127.0.0.1:{port or free_port()}", folder / "site.toml"
         lines = [f'address = "https://{self.listen}"', 'charter = "charter.keel"', 'quota = "50 MB"', "[provider]"]
-        self.settings.write_text("\n".join(lines + [f"{name} = {json.dumps(value)}" for name, value in provider.items()]))
+        self.settings.write_text(
+            "\n".join(lines + [f"{name} = {json.dumps(value)}" for name, value in provider.items()])
+        )
         return self.run()
 
     def run(self):
@@ -73,7 +83,9 @@ class Client:
 
     def ask(self, url, form=None, method=None, **headers):
         data = urlencode(form).encode() if isinstance(form, dict) else form
-        request = urllib.request.Request(urljoin(self.url, url), data, {"Sec-Fetch-Site": "same-origin"} | headers, method=method)
+        request = urllib.request.Request(
+            urljoin(self.url, url), data, {"Sec-Fetch-Site": "same-origin"} | headers, method=method
+        )
         try:
             answer = self.opener.open(request, timeout=300)
         except urllib.error.HTTPError as error:
@@ -81,7 +93,9 @@ class Client:
         with answer:
             body = answer.read()
         text = html.unescape(body.decode(errors="replace"))
-        return SimpleNamespace(status=answer.status, headers=answer.headers, to=answer.headers["Location"], body=body, text=text)
+        return SimpleNamespace(
+            status=answer.status, headers=answer.headers, to=answer.headers["Location"], body=body, text=text
+        )
 
     def visit_provider(self, name, next=""):
         """Returns the address to which the provider sends the browser back."""

@@ -36,7 +36,7 @@ def test_every_page_fits_a_phone_and_names_its_controls(cluster, browser, projec
         cluster.save(f"{project}/{path}", b"wide," * 200)
     cluster.keel("rm", f"keel://{project}/gone-{name}")
     browser.be_a_phone()
-    steps = [("Files", name), (name, "History"), ("Deleted", "Restore"), ("People", "Owner")]
+    steps = [("Files", name), (name, "History"), ("Rename or move", "In the folder"), ("Activity", "Added"), ("Deleted", "Restore"), ("People", "Owner")]
     for press, words in [*steps, ("Projects", "New project"), ("Devices", "This site"), ("Cluster", "Ring 0")]:
         browser.press(press)
         browser.shows(words)

@@ -13,8 +13,8 @@ from urllib.parse import parse_qs, urlencode, urlsplit
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
 from harness import PATIENCE_S
+
 from lab import Client, Lab, demo_provider
 
 
@@ -36,12 +36,20 @@ def member(site, name):
 
 
 def members_of(site):
-    return sorted(json.loads(line)["name"] for line in site.cluster.keel("group", "members", site.group, "--json").splitlines())
+    return sorted(
+        json.loads(line)["name"] for line in site.cluster.keel("group", "members", site.group, "--json").splitlines()
+    )
 
 
 def log_in(site, client, home):
     environment = site.cluster.environment | {"KEEL_HOME": str(home), "SSL_CERT_FILE": str(site.trusted)}
-    with subprocess.Popen(["keel", "login", site.url, "--device", "laptop"], env=environment, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as login:
+    with subprocess.Popen(
+        ["keel", "login", site.url, "--device", "laptop"],
+        env=environment,
+        stdin=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as login:
         code = next(line for line in login.stderr if re.fullmatch(r"\s+\w{64}\s", line))
         assert client.ask("/devices", {"code": code}).status == 303
         assert login.wait(PATIENCE_S) == 0, login.stderr.read()
@@ -49,15 +57,22 @@ def log_in(site, client, home):
 
 
 def is_denied(cluster, environment, project):
-    listing = subprocess.run(["keel", "ls", f"keel://{project}"], env=cluster.environment | environment, capture_output=True, text=True)
-    return listing.returncode != 0 and "right" in listing.stderr
+    listing = subprocess.run(
+        ["keel", "ls", f"keel://{project}"], env=cluster.environment | environment, capture_output=True, text=True
+    )
+    return listing.returncode != 0 and "may not read" in listing.stderr
 
 
 def test_people_are_enrolled_within_the_allowance_and_found_again(cluster, site):
     ada = member(site, "Ada")
     key = ada.key()
     assert ada.ask("/projects", {"name": site.group, "home": "hamburg"}).status == 303
-    assert "50" in cluster.keel("project", "show", site.group, KEEL_HOME=str(next((site.profile / "people").iterdir()))).decode()
+    assert (
+        "50"
+        in cluster.keel(
+            "project", "show", site.group, KEEL_HOME=str(next((site.profile / "people").iterdir()))
+        ).decode()
+    )
     # Another account whose name looks the same is another person.
     twin = member(site, "ada")
     assert twin.ask(f"/projects/{site.group}").status == 403
@@ -132,7 +147,13 @@ def test_forms_redirects_and_cookies_resist_forgery(site):
     code = parse_qs(urlsplit(Client(site).visit_provider("ada")).query)["code"][0]
     assert mallory.ask(re.sub(r"code=\w+", f"code={code}", back)).status == 403
 
-    for elsewhere in ["//evil.example", "https://evil.example", "@evil.example", "/\\evil.example", "/projects\r\nSet-Cookie: a=b"]:
+    for elsewhere in [
+        "//evil.example",
+        "https://evil.example",
+        "@evil.example",
+        "/\\evil.example",
+        "/projects\r\nSet-Cookie: a=b",
+    ]:
         client = Client(site)
         back = client.visit_provider("ada", elsewhere)
         answer = client.ask(back)
@@ -164,8 +185,12 @@ def careless_provider():
         def do_GET(self):
             issuer = f"http://127.0.0.1:{self.server.server_port}"
             if self.path == "/keys":
-                return self.answer(keys=[dict(kty="OKP", crv="Ed25519", x=encoded(keys[0].public_key().public_bytes_raw()))])
-            places = dict(authorization_endpoint=f"{issuer}/in", token_endpoint=f"{issuer}/token", jwks_uri=f"{issuer}/keys")
+                return self.answer(
+                    keys=[dict(kty="OKP", crv="Ed25519", x=encoded(keys[0].public_key().public_bytes_raw()))]
+                )
+            places = dict(
+                authorization_endpoint=f"{issuer}/in", token_endpoint=f"{issuer}/token", jwks_uri=f"{issuer}/keys"
+            )
             kinds = dict(response_types_supported=["code"], subject_types_supported=["public"])
             self.answer(issuer=issuer, **places, **kinds, id_token_signing_alg_values_supported=["EdDSA", "none"])
 
@@ -190,19 +215,34 @@ def careless_provider():
 
 def test_only_a_sound_token_for_this_site_and_this_attempt_signs_anyone_in(lab):
     with careless_provider() as (issuer, keys):
-        lab.start_site(f"{lab.group}-site", {"issuer": issuer, "client_id": "keel", "client_secret": "s", "require.groups": "ocean"})
+        lab.start_site(
+            f"{lab.group}-site",
+            {"issuer": issuer, "client_id": "keel", "client_secret": "s", "require.groups": "ocean"},
+        )
 
         def status(key=None, alg="EdDSA", **changes):
             client = Client(lab)
             asked = {name: value for name, [value] in parse_qs(urlsplit(client.ask("/sign-in").to).query).items()}
             now = int(time.time())
-            claims = dict(iss=issuer, aud="keel", sub="1", nonce=asked["nonce"], iat=now, exp=now + 600, groups=["ice", "ocean"])
+            claims = dict(
+                iss=issuer, aud="keel", sub="1", nonce=asked["nonce"], iat=now, exp=now + 600, groups=["ice", "ocean"]
+            )
             signed = f"{encoded({'alg': alg})}.{encoded(claims | changes)}"
             signature = b"" if alg == "none" else (key or keys[0]).sign(signed.encode())
-            return client.ask("/signed-in?" + urlencode({"state": asked["state"], "code": f"{signed}.{encoded(signature)}"})).status
+            return client.ask(
+                "/signed-in?" + urlencode({"state": asked["state"], "code": f"{signed}.{encoded(signature)}"})
+            ).status
 
         assert status() == 303
-        flaws = dict(key=Ed25519PrivateKey.generate(), alg="none", iss="https://evil.example", aud="other", nonce="0", exp=1, groups=["oceans"])
+        flaws = dict(
+            key=Ed25519PrivateKey.generate(),
+            alg="none",
+            iss="https://evil.example",
+            aud="other",
+            nonce="0",
+            exp=1,
+            groups=["oceans"],
+        )
         assert {name: status(**{name: flaw}) for name, flaw in flaws.items()} == dict.fromkeys(flaws, 403)
         keys[0] = Ed25519PrivateKey.generate()
         time.sleep(2.5)

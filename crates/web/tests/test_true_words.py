@@ -12,16 +12,18 @@ def search(browser, words):
     browser.find("input[type=search]").send_keys(words, Keys.ENTER)
 
 
-def test_a_search_finds_any_spelling_in_any_folder_and_says_where_it_did_not_look(cluster, browser, project, tmp_path):
+def test_a_search_finds_any_spelling_in_any_folder(cluster, browser, project, tmp_path):
     folder = tmp_path / "two\nlines"
     (folder / "below").mkdir(parents=True)
-    (folder / "re\u0301sume\u0301").write_text("x")
+    (folder / "below/re\u0301sume\u0301").write_text("x")
     cluster.keel("sync", tmp_path, f"keel://{project}")
     browser.refresh()
     browser.find("a.folder").click()
-    browser.shows("2 items")
-    search(browser, "r\u00e9sum\u00e9")
-    browser.shows("1 item found. What is inside subfolders was not searched.")
+    browser.shows("1 item")
+    for words in ["r\u00e9sum\u00e9", "RESUME below"]:
+        search(browser, words)
+        browser.shows("1 item found")
+        browser.shows("below/re", "tbody")
 
 
 def test_a_preview_shows_a_link_as_one_and_drops_no_byte(cluster, browser, project, tmp_path):

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::num::NonZero;
+use std::process::Command;
 use std::thread::available_parallelism;
 
 use anyhow::Result;
@@ -9,9 +10,10 @@ use clap::ValueEnum;
 
 use super::check::timed;
 use super::command::{all_of, cargo, cargo_command, root, run};
-use super::{build_programs, mutants, promises, python, python_package, tools};
+use super::{build_programs, mutants, promises, python, python_package, system, tools};
 
 const CARGO_FUZZ: &str = "cargo-fuzz@0.13.2";
+const KEYCLOAK: &str = "26.7.3";
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Part {
@@ -27,6 +29,8 @@ pub enum Part {
     Fuzzers,
     /// The packages, and the wheel's installation from a file and from a git URL.
     Wheel,
+    /// A day's work in a browser, signed in by a real Keycloak. It needs Maven, and a Java that Keycloak supports.
+    Keycloak,
     /// Every planted bug.
     Mutants,
 }
@@ -42,6 +46,7 @@ pub fn check(parts: &[Part]) -> Result<()> {
             Part::Soaks => build_programs().and_then(|()| promises::check_all()),
             Part::Fuzzers => fuzzers(),
             Part::Wheel => python_package::test_installs(),
+            Part::Keycloak => build_programs().and_then(|()| keycloak()),
             // A cluster needs about two cores.
             Part::Mutants => mutants::try_all(
                 &[],
@@ -56,6 +61,21 @@ fn storms() -> Result<()> {
     all_of(
         kinds.map(|kind| cargo("run --release --package keel-sim -- --seeds 1000 --faults", &[kind.into()])),
     )
+}
+
+fn keycloak() -> Result<()> {
+    system::require(&[system::BROWSER, system::MAVEN])?;
+    let folder = tools::folder("keycloak-tools")?;
+    let home = folder.join(format!("keycloak-{KEYCLOAK}"));
+    if !home.join("bin/kc.sh").exists() {
+        fs::create_dir_all(&folder)?;
+        let artifact = format!("-Dartifact=org.keycloak:keycloak-quarkus-dist:{KEYCLOAK}:tar.gz");
+        let into = format!("-DoutputDirectory={}", folder.display());
+        run(Command::new("mvn").args(["-q", "dependency:copy", &artifact, &into]))?;
+        let archive = folder.join(format!("keycloak-quarkus-dist-{KEYCLOAK}.tar.gz"));
+        run(Command::new("tar").arg("xf").arg(archive).arg("-C").arg(&folder))?;
+    }
+    run(python::pytest("web", "crates/web/tests")?.args(["-k", "a_days_work"]).env("KEEL_KEYCLOAK", home))
 }
 
 fn fuzzers() -> Result<()> {

@@ -13,6 +13,7 @@ use super::tools;
 #[derive(Clone, Copy)]
 pub struct Program(pub &'static str, pub &'static str);
 
+pub const MAVEN: Program = Program("mvn", "maven");
 pub const BROWSER: Program = Program("chromedriver", "chromium chromium-driver");
 pub const BTRFS: Program = Program("mkfs.btrfs", "btrfs-progs");
 pub const CURL: Program = Program("curl", "curl");

@@ -253,7 +253,10 @@ impl Grant {
         let was_sent = matches!(cause, Cause::Unfinished(_) | Cause::Expired | Cause::Refused(_));
         let is_invalid = matches!(cause, Cause::Refused(Refusal::Invalid));
         let mut error = Error::from(cause);
-        if is_invalid {
+        let owners = self.rights.values().filter(|right| **right == Right::Own).count();
+        if is_invalid && self.had() == Some(Right::Own) && owners == 1 {
+            error = error.saying("a project must keep an owner; make someone else one first");
+        } else if is_invalid {
             error = error.about(
                 "a project must keep an owner, and a key must be sound, and neither revoked nor ended",
             );

@@ -1,6 +1,7 @@
 //! The deleted files in a folder and below it, the latest first.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use axum::extract::Query;
 use keel::{DeletedFile, Scan};
@@ -9,40 +10,73 @@ use keel_proof::{Listed, Right};
 use maud::{Markup, html};
 
 use super::frame::{Tab, project_page};
-use super::parts::{Icon, People, icon, name, time};
-use super::window::{ROWS_IN_SIGHT, View};
+use super::parts::{Icon, People, count, icon, name, name_of, time};
+use super::window::{ROWS_IN_SIGHT, View, path_of};
 use crate::account::Target;
 use crate::failure::Result;
 use crate::retention::Retention;
 
-pub async fn deleted(target: Target, Query(view): Query<View>) -> Result<Markup> {
-    let target = target.into_folder();
-    let (mut window, right, retention) =
-        tokio::try_join!(view.read(&target, Scan::BelowWithDeleted), target.right(), Retention::of(&target))?;
-    // A folder's marker is not listed, since restoring any of its files brings the folder back.
+/// The most subfolders that are offered for restoring.
+const FOLDERS: usize = 20;
+
+/// A folder's marker is not listed, since restoring any of its files brings the folder back.
+fn keep_deleted(items: &mut Vec<Listed>) {
     let deleted_at = |item: &Listed| match item {
         Listed::File { path, version } if version.content.is_none() && !path.ends_with('/') => {
             Some(version.time)
         }
         _ => None,
     };
-    window.items.retain(|item| deleted_at(item).is_some());
-    window.items.sort_by_key(|item| Reverse(deleted_at(item)));
-    let has_none = window.items.is_empty() && view.has_all(&window);
-    let pager = view.turn(&target, &mut window, &target.links().deleted(target.path()), "deleted file");
+    items.retain(|item| deleted_at(item).is_some());
+    items.sort_by_key(|item| Reverse(deleted_at(item)));
+}
+
+/// The subfolders that hold these files, in the order of their first, each with how many it holds.
+fn subfolders(folder: &str, files: &[Listed]) -> Vec<(String, u64)> {
+    let mut found = BTreeMap::new();
+    for (place, path) in files.iter().map(path_of).enumerate() {
+        if let Some(slash) = path[folder.len()..].find('/') {
+            found.entry(&path[..=folder.len() + slash]).or_insert((place, 0)).1 += 1;
+        }
+    }
+    let mut found = Vec::from_iter(found);
+    found.sort_by_key(|(_, (place, _))| *place);
+    found.into_iter().take(FOLDERS).map(|(path, (_, files))| (path.into(), files)).collect()
+}
+
+pub async fn deleted(target: Target, Query(view): Query<View>) -> Result<Markup> {
+    let target = target.into_folder();
+    let ((mut window, turn), right, retention) = tokio::try_join!(
+        view.read(&target, Scan::BelowWithDeleted, keep_deleted),
+        target.right(),
+        Retention::of(&target)
+    )?;
+    let may_write = right >= Some(Right::Write);
+    let has_none = window.items.is_empty() && view.has_all(&window) && !view.is_a_search();
+    let folders = if view.is_a_search() { Vec::new() } else { subfolders(target.path(), &window.items) };
+    let pager = view.turn(&mut window, &target.links().deleted(target.path()), "deleted file");
+    drop(turn);
     let files = target.project.deleted_among(window.items).await?;
     let people = People::of(target.keel(), files.iter().map(|file| file.delete.author).collect()).await;
 
     let main = html! {
         div.tools {
+            @if may_write && !files.is_empty() && !view.is_a_search() {
+                a.button href=(target.links().restore_folder(target.path())) { (icon(Icon::Restore)) "Restore all" }
+            }
             span.faint { (retention.in_words()) }
             (view.search_form(&target))
+        }
+        @if !folders.is_empty() {
+            table #folders.card.list {
+                @for (folder, files) in &folders { (folder_row(&target, folder, *files, may_write)) }
+            }
         }
         @if has_none {
             p.card.empty { "There are no deleted files here." }
         } @else { (pager) }
         @if !files.is_empty() {
-            table.card.list {
+            table #files.card.list {
                 thead {
                     tr {
                         th { "Name" }
@@ -53,7 +87,7 @@ pub async fn deleted(target: Target, Query(view): Query<View>) -> Result<Markup>
                     }
                 }
                 tbody {
-                    @for file in &files { (row(&target, file, &people, right >= Some(Right::Write))) }
+                    @for file in &files { (row(&target, file, &people, may_write)) }
                 }
             }
         }
@@ -84,6 +118,22 @@ fn row(target: &Target, file: &DeletedFile, people: &People, may_write: bool) ->
                     }
                 } @else {
                     span.faint { "No version is kept" }
+                }
+            }
+        }
+    }
+}
+
+fn folder_row(target: &Target, folder: &str, files: u64, may_write: bool) -> Markup {
+    html! {
+        tr {
+            td {
+                a.entry.folder href=(target.links().deleted(folder)) { (icon(Icon::Folder)) (name(name_of(folder))) }
+            }
+            td.wide.number { (count(files, "file")) }
+            td.number {
+                @if may_write {
+                    a.button href=(target.links().restore_folder(folder)) { (icon(Icon::Restore)) "Restore folder" }
                 }
             }
         }

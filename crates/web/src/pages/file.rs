@@ -71,6 +71,7 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
                             }
                         }
                         @if may_write && version.number == latest {
+                            a.button href=(links.rename(path)) { (icon(Icon::Move)) "Rename or move" }
                             form
                                 method="post"
                                 action=(links.delete(path, latest))
@@ -176,6 +177,9 @@ async fn preview(target: &Target, version: &Version) -> Markup {
         return html! {
             img src=(target.links().content(target.path(), version.number))
                 alt=(printable(name_of(target.path())));
+            p.empty.warn data-if-broken hidden {
+                "Your browser cannot show this image. It may be damaged, or of another kind than its name says."
+            }
         };
     }
     let is_prose = [".md", ".tex", ".txt"].iter().any(|ending| target.path().ends_with(ending));
@@ -201,7 +205,7 @@ async fn preview(target: &Target, version: &Version) -> Markup {
     }
 }
 
-/// The start of the file as text. `None` if that is not UTF-8 text.
+/// The start of the file as text. `None` if that is not text in UTF-8 or Latin-1.
 async fn text_at_start(target: &Target, version: &Version) -> keel::Result<Option<String>> {
     let file = target.project.open_found(target.path(), version.clone())?;
     let bytes = file.read_at(0, TEXT_PREVIEW_BYTES as usize).await?;
@@ -212,7 +216,15 @@ async fn text_at_start(target: &Target, version: &Version) -> keel::Result<Optio
         }
         text => text,
     };
-    Ok(text.ok().filter(|text| !text.contains('\0')).map(str::to_owned))
+    Ok(text.map(str::to_owned).ok().or_else(|| as_latin_1(&bytes)).filter(|text| !text.contains('\0')))
+}
+
+/// Any bytes are Latin-1, so this takes only those that have no control character, and are mostly ASCII.
+fn as_latin_1(bytes: &[u8]) -> Option<String> {
+    let text = String::from_iter(bytes.iter().copied().map(char::from));
+    let is_text = text.chars().all(|letter| !letter.is_control() || letter.is_ascii_whitespace());
+    let beyond_ascii = bytes.iter().filter(|byte| !byte.is_ascii()).count();
+    if is_text && 3 * beyond_ascii <= bytes.len() { Some(text) } else { None }
 }
 
 fn signatures(target: &Target, version: &Version, evidence: &Certified<Option<Version>>) -> Markup {

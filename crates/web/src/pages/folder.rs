@@ -1,14 +1,15 @@
 //! One page of a folder's listing, and the means to add to the folder.
 
 use axum::extract::Query;
-use keel::{Attributes, Kind, Saved, Scan, Shown, Version};
+use keel::{Attributes, Kind, Scan, Shown, Version};
 use keel_admin::words::size;
 use keel_proof::{Listed, Right};
 use maud::{Markup, html};
 
 use super::frame::{Tab, project_page};
 use super::parts::image_type;
-use super::parts::{Icon, People, icon, name, name_of, saved_by, signers, time, verified};
+use super::parts::{Icon, People, icon, name, saved_by, time, verified};
+use super::private::accept_form;
 use super::window::{ROWS_IN_SIGHT, View};
 use crate::account::Target;
 use crate::failure::Result;
@@ -19,9 +20,10 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
     let target = target.into_folder();
     let links = target.links();
     let path = target.path();
-    let (mut window, right, retention) =
-        tokio::try_join!(view.read(&target, Scan::Level), target.right(), Retention::of(&target))?;
-    let exists = path.is_empty() || !window.items.is_empty() || !view.has_all(&window);
+    let scan = if view.is_a_search() { Scan::Below } else { Scan::Level };
+    let ((mut window, turn), right, retention) =
+        tokio::try_join!(view.read(&target, scan, |_| {}), target.right(), Retention::of(&target))?;
+    let exists = path.is_empty() || !window.items.is_empty() || !view.has_all(&window) || view.is_a_search();
     if !exists {
         target.project.require_no_link_above(path).await?;
     }
@@ -29,24 +31,37 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
     window.items.retain(
         |item| !matches!(item, Listed::File { path: own, version } if own == path && version.size() == 0),
     );
-    let is_empty = window.items.is_empty() && view.has_all(&window);
-    let pager = view.turn(&target, &mut window, &links.folder(path), "item");
+    let is_empty = window.items.is_empty() && view.has_all(&window) && !view.is_a_search();
+    let pager = view.turn(&mut window, &links.folder(path), "item");
+    drop(turn);
     let (mut folders, mut files) = (Vec::new(), Vec::new());
     for item in &window.items {
         match item {
             Listed::Folder { path } => folders.push(path.as_str()),
+            Listed::File { path: marker, .. } if marker.ends_with('/') && marker != path => {
+                folders.push(marker)
+            }
             Listed::File { path, version } => files.push((path.as_str(), version)),
         }
     }
     let people = People::of(target.keel(), files.iter().map(|(_, version)| version.author).collect()).await;
-    let may_write = right >= Some(Right::Write);
+    let must_accept = right >= Some(Right::Write) && is_unaccepted(&target).await?;
+    let may_write = right >= Some(Right::Write) && !must_accept;
     // ⚠ This stays outside the live part, since a refresh shows nothing of subfolders or of other pages.
     let shown = if may_write { Some(target.project.shown(path, &window).await) } else { None };
 
     let main = html! {
+        @if must_accept { (accept_form(&target.account, target.project.name())) }
         div.tools {
-            @if let Some(shown) = &shown { (buttons(&target, exists, shown)) }
+            @if may_write { (adding_buttons()) }
+            @if exists { (folder_buttons(&target, shown.as_ref())) }
             (view.search_form(&target))
+        }
+        @if view.is_a_search() && !path.is_empty() {
+            p.notice {
+                "This looked in this folder and below it. "
+                a href=(with(&links.folder(""), "name", &view.name)) { "Search the whole project" }
+            }
         }
         @if let Some(shown) = &shown { (tools(&target, &retention, shown)) }
         div #listing data-live {
@@ -71,8 +86,18 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
     Ok(project_page(&target, Tab::Files, main))
 }
 
+async fn is_unaccepted(target: &Target) -> Result<bool> {
+    if !target.project.is_private() {
+        return Ok(false);
+    }
+    Ok(target.project.nearby().key_holders().await?.fingerprint.is_none())
+}
+
 fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: &People) -> Markup {
     let links = target.links();
+    let name_of = |path: &str| {
+        name(path[target.path().len()..].strip_suffix('/').unwrap_or(&path[target.path().len()..]))
+    };
     let icon_of = |path| icon(if image_type(path).is_some() { Icon::Image } else { Icon::File });
     html! {
         table.card.list {
@@ -91,7 +116,7 @@ fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: 
                         td colspan="2" {
                             a.entry.folder href=(links.folder(path)) {
                                 (icon(Icon::Folder))
-                                (name(name_of(path)))
+                                (name_of(path))
                             }
                         }
                         td.wide colspan="3" {}
@@ -101,7 +126,7 @@ fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: 
                     @let is_link = Attributes::of_version(path, version).kind == Kind::Link;
                     tr data-path=(hex::encode(path)) data-version=(version.number.0) {
                         td {
-                            a.entry href=(links.file(path)) { (icon_of(path)) (name(name_of(path))) }
+                            a.entry href=(links.file(path)) { (icon_of(path)) (name_of(path)) }
                             @if is_link { span.tag { "Link" } }
                         }
                         td.number { @if !is_link { (size(version.size())) } }
@@ -115,14 +140,22 @@ fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: 
     }
 }
 
-fn buttons(target: &Target, exists: bool, shown: &Shown) -> Markup {
+fn adding_buttons() -> Markup {
     html! {
         button.primary data-opens="pick-files" { (icon(Icon::Upload)) "Upload files" }
         button data-opens="pick-folder" { (icon(Icon::Folder)) "Upload a folder" }
         button popovertarget="new-folder" { (icon(Icon::Plus)) "New folder" }
         input #pick-files type="file" multiple hidden;
         input #pick-folder type="file" webkitdirectory hidden;
-        @if exists && !target.path().is_empty() {
+    }
+}
+
+/// `shown` is there if the user may write.
+fn folder_buttons(target: &Target, shown: Option<&Shown>) -> Markup {
+    html! {
+        a.button href=(target.links().zip(target.path())) { (icon(Icon::Download)) "Download as zip" }
+        @if let Some(shown) = shown.filter(|_| !target.path().is_empty()) {
+            a.button href=(target.links().rename(target.path())) { (icon(Icon::Move)) "Rename or move" }
             a.button href=(with(&target.links().delete_folder(target.path()), "shown", shown)) {
                 (icon(Icon::Bin))
                 "Delete this folder"
@@ -148,6 +181,7 @@ fn tools(target: &Target, retention: &Retention, shown: &Shown) -> Markup {
             aria-label="Uploads"
             data-folder=(hex::encode(folder))
             data-content=(links.upload_into(folder))
+            data-files=(links.upload_many_into(folder))
             data-latest=(links.latest_in(folder))
             data-author=(links.author_in(folder))
             data-shown=(shown)
@@ -174,15 +208,4 @@ fn tools(target: &Target, retention: &Retention, shown: &Shown) -> Markup {
 pub async fn author(target: Target) -> Result<Markup> {
     let version = target.project.fresh().find(target.path(), target.number).await?;
     Ok(saved_by(target.keel(), &version).await)
-}
-
-/// What the script shows beside a file that it has saved.
-pub fn receipt(target: &Target, saved: &Saved) -> Markup {
-    html! {
-        "Saved as version "
-        data value=(saved.version.0) { (saved.version) }
-        ". Signed by "
-        (signers(target.keel(), &saved.certificate).join(", "))
-        "."
-    }
 }

@@ -19,6 +19,7 @@ pub enum Section {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Tab {
     Files,
+    Activity,
     Deleted,
     Snapshots,
     People,
@@ -62,6 +63,7 @@ pub fn project_page(target: &Target, tab: Tab, main: Markup) -> Markup {
     let tab = if when.is_some() { Tab::Snapshots } else { tab };
     let tabs = [
         (Tab::Files, Icon::Folder, "Files", present.folder(folder)),
+        (Tab::Activity, Icon::Clock, "Activity", present.activity(folder)),
         (Tab::Deleted, Icon::Bin, "Deleted", present.deleted(folder)),
         (Tab::Snapshots, Icon::Restore, "Snapshots", present.snapshots()),
         (Tab::People, Icon::People, "People", present.people()),
@@ -77,6 +79,7 @@ pub fn project_page(target: &Target, tab: Tab, main: Markup) -> Markup {
                 span.slash { "/" }
                 (name(&path[folder.len()..]))
             }
+            @if target.project.is_private() { " " span.tag.good { "Private" } }
         }
         nav.tabs aria-label="Project" {
             @for (this, symbol, label, link) in tabs {

@@ -1,7 +1,7 @@
 //! The pages. Each reads what it needs through the library, and renders it with `maud`, which escapes every value.
 
+mod activity;
 mod cluster;
-mod delete_folder;
 mod deleted;
 mod devices;
 mod entrance;
@@ -10,19 +10,23 @@ mod folder;
 mod frame;
 mod parts;
 mod people;
+mod private;
 mod projects;
+mod questions;
 mod snapshots;
 mod window;
 
+pub use activity::activity;
 pub use cluster::cluster;
-pub use delete_folder::delete_folder;
 pub use deleted::deleted;
 pub use devices::devices;
 pub use entrance::{entrance, join, join_address};
 pub use file::{certificate_name, file};
-pub use folder::{author, folder, receipt};
+pub use folder::{author, folder};
 pub use frame::{no_such_page, not_found, sign_in};
-pub use parts::{count, image_type, name_of};
+pub use parts::{count, folder_of, image_type, name_of, signers};
 pub use people::{form_word, lower_right, people, people_after_a_slip};
+pub use private::{accept_again, added_keys};
 pub use projects::projects;
+pub use questions::{delete_folder, rename, restore_folder};
 pub use snapshots::snapshots;

@@ -11,11 +11,13 @@ use maud::{Markup, html};
 pub enum Icon {
     Bin,
     Check,
+    Clock,
     Cross,
     Download,
     File,
     Folder,
     Image,
+    Move,
     People,
     Plus,
     Restore,
@@ -92,6 +94,11 @@ pub fn name_of(path: &str) -> &str {
     path.strip_suffix('/').unwrap_or(path).rsplit('/').next().unwrap_or_default()
 }
 
+/// The folder that holds a file or a folder.
+pub fn folder_of(path: &str) -> &str {
+    &path[..path.strip_suffix('/').unwrap_or(path).rfind('/').map_or(0, |slash| slash + 1)]
+}
+
 /// Shows a time in UTC, which the script then turns into the reader's local time.
 pub fn time(time: Time) -> Markup {
     let text = words::date(time);
@@ -134,6 +141,8 @@ pub fn icon(icon: Icon) -> Markup {
     let outline = match icon {
         Icon::Bin => "M4 7h16M9 7V4h6v3M6 7l1 13h10l1-13M10 11v5M14 11v5",
         Icon::Check => "M5 13l4.5 4.5L19 7",
+        Icon::Clock => "M12 3.5a8.5 8.5 0 1 0 .01 0M12 7v5l3.5 2",
+        Icon::Move => "M4 20l1-4L16 5l3 3L8 19zM14 7l3 3",
         Icon::Cross => "M6 6l12 12M18 6L6 18",
         Icon::Download => "M12 4v11M7 10l5 5 5-5M5 20h14",
         Icon::File => "M6 3h8l5 5v13H6zM14 3v5h5",

@@ -103,7 +103,7 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
         @if is_owner { (share_form(target, slip.as_ref())) }
         @if let Some(fingerprint) = fingerprint {
             p.notice {
-                "This project is private. Send each new member this command, by some way other than Keel: "
+                "This project is private. Send each new member this line, by some way other than Keel. They paste it here or run it: "
                 code #accept { "keel project accept " (project.present_name()) " " (fingerprint) }
             }
         }
@@ -124,7 +124,11 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
             tbody {
                 @for member in &members {
                     tr {
-                        td { (person(&member.who, target.keel().person())) }
+                        td {
+                            @if member.role == Some(Role::Recovery) {
+                                "A recovery key " code.key { (format!("{:.8}", member.who.key)) }
+                            } @else { (person(&member.who, target.keel().person())) }
+                        }
                         td {
                             span.tag { (label(member)) }
                             @for grant in &member.grants {
@@ -182,8 +186,11 @@ fn label(member: &Access) -> &'static str {
 }
 
 fn share_form(target: &Target, slip: Option<&Slip>) -> Markup {
-    let hint =
-        if target.project.is_private() { "Their key, from keel whoami" } else { "A name, a @group or a key" };
+    let hint = if target.project.is_private() {
+        "Their key, from Devices or keel whoami"
+    } else {
+        "A name, a @group or a key"
+    };
     html! {
         form.card.share method="post" action=(target.links().share()) {
             div {

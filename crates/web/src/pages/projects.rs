@@ -116,7 +116,10 @@ fn card(account: &Account, project: &Project, access: &Access) -> Markup {
                 }
             }
             @if let Access::Granted(_, ledger) = access {
-                span { (count(ledger.files, "item")) ", " (size(ledger.live_bytes)) }
+                span {
+                    (count(ledger.files, "item")) ", " (size(ledger.live_bytes))
+                    @if ledger.is_publishing || ledger.upload_records > 0 { ", with uploads that have not ended" }
+                }
                 @if let Some(quota) = ledger.settings.quota {
                     progress value=(ledger.bytes()) max=(quota) aria-label="Quota used" {}
                     span.faint { (size(ledger.bytes())) " of " (size(quota)) " used, with old versions" }

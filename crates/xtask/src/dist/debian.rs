@@ -34,6 +34,7 @@ pub fn pack(tree: &Path, work: &Path, out: &Path) -> Result<()> {
     for gateway in ["s3", "web"] {
         write(&work.join(format!("etc/keel/{gateway}.conf")), source(&format!("{gateway}.conf"))?)?;
     }
+    write(&usr.join("share/doc/keel/examples/site.toml"), source("site.toml")?)?;
 
     let kibibytes = output(Command::new("du").args(["-sk", "--apparent-size"]).arg(work))?;
     let control = source("control")?

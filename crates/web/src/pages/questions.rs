@@ -1,0 +1,135 @@
+//! The questions that come before a folder is deleted or restored, and before anything is moved.
+
+use axum::extract::Query;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use futures_util::FutureExt;
+use keel::plan::Step;
+use keel::{Scan, Version};
+use keel_admin::words::size;
+use keel_proof::Listed;
+use maud::{Markup, html};
+
+use super::frame::{Tab, project_page};
+use super::parts::{Icon, count, folder_of, icon, name, name_of, saved_by};
+use crate::account::Target;
+use crate::failure::Result;
+use crate::folders::{Page, plan_delete, plan_restore, require_below_the_top};
+use crate::links::with;
+use crate::retention::Retention;
+
+/// The most subfolders of one folder that are suggested as a destination.
+const SUGGESTIONS: usize = 200;
+
+pub async fn delete_folder(target: Target, Query(page): Query<Page>) -> Result<Response> {
+    let target = target.into_folder();
+    require_below_the_top(&target)?;
+    let (plan, retention) =
+        tokio::try_join!(plan_delete(&target, page.shown()?).map(Ok), Retention::of(&target))?;
+    if let Some((path, version)) = plan.as_ref().err().and_then(keel::Error::changed) {
+        return Ok((StatusCode::CONFLICT, has_changed(&target, path, version).await).into_response());
+    }
+    let plan = plan?.plan;
+    let links = target.links();
+    let path = target.path();
+    let main = html! {
+        form.card method="post" action=(with(&links.delete_folder(path), "contents", plan.digest())) {
+            h2 { "Delete " (name(name_of(path))) ", with " (amount(&plan.steps())) "?" }
+            p.notice.bad[retention.keeps_nothing()] { (retention.in_words()) }
+            div.tools {
+                button.primary { (icon(Icon::Bin)) "Delete the folder" }
+                a.button href=(links.folder(path)) { "Keep it" }
+            }
+        }
+    };
+    Ok(project_page(&target, Tab::Files, main).into_response())
+}
+
+async fn has_changed(target: &Target, path: &str, version: &Version) -> Markup {
+    let links = target.links();
+    let link = if path.ends_with('/') { links.folder(path) } else { links.file(path) };
+    let main = html! {
+        div.card {
+            h2 { "This folder has changed since it was shown, so nothing was deleted" }
+            p #failure.notice.warn role="alert" {
+                a href=(link) { (name(path)) }
+                " was "
+                (saved_by(target.keel(), version).await)
+                ". There may be other changes."
+            }
+            div.tools { a.button href=(links.folder(target.path())) { "Look at the folder" } }
+        }
+    };
+    project_page(target, Tab::Files, main)
+}
+
+fn amount(steps: &[Step]) -> String {
+    let files = steps.iter().filter(|step| !step.path.ends_with('/')).count();
+    let bytes = steps.iter().map(|step| step.size).fold(0, u64::saturating_add);
+    format!("{} of {}", count(files as u64, "file"), size(bytes))
+}
+
+pub async fn restore_folder(target: Target) -> Result<Markup> {
+    let target = target.into_folder();
+    let planned = plan_restore(&target).await?;
+    let steps = planned.plan.steps();
+    let links = target.links();
+    let main = html! {
+        form.card method="post" action=(with(&links.restore_folder(target.path()), "contents", planned.plan.digest())) {
+            @if steps.is_empty() {
+                h2 { "Nothing here can be restored" }
+                p { "No version of a deleted file is kept, or other files have taken their names." }
+            } @else {
+                h2 { "Restore " (amount(&steps)) "?" }
+                p { "That is every deleted file in this folder and below it, whenever it was deleted or moved away. No other file changes." }
+            }
+            div.tools {
+                @if !steps.is_empty() { button.primary { (icon(Icon::Restore)) "Restore them" } }
+                a.button href=(links.deleted(target.path())) { "Look at them" }
+            }
+        }
+    };
+    Ok(project_page(&target, Tab::Deleted, main))
+}
+
+pub async fn rename(target: Target) -> Result<Markup> {
+    require_below_the_top(&target)?;
+    let path = target.path();
+    let mut folders = Vec::from_iter(
+        std::iter::successors(Some(folder_of(path)), |it| Some(folder_of(it)).filter(|_| !it.is_empty()))
+            .map(String::from),
+    );
+    for folder in [folder_of(path), folder_of(folder_of(path))] {
+        folders.extend(subfolders(&target, folder).await);
+    }
+    folders.retain(|folder| !(path.ends_with('/') && folder.starts_with(path)));
+    folders.sort();
+    folders.dedup();
+    let links = target.links();
+    let main = html! {
+        form.card.question method="post" action=(links.rename(path)) {
+            h2 { "Rename or move " (name(name_of(path))) }
+            label for="name" { "Name" }
+            input #name name="name" value=(name_of(path)) required autofocus pattern=r"[^\/]+";
+            label for="folder" { "In the folder" }
+            input #folder name="folder" value={ "/" (folder_of(path)) } list="folders" autocomplete="off" autocapitalize="none";
+            datalist #folders { @for folder in &folders { option value={ "/" (folder) } {} } }
+            p.faint { "A folder that does not exist is made. Nothing is replaced, and earlier versions stay under the old name." }
+            div.tools {
+                button.primary { "Rename or move" }
+                a.button href=(if path.ends_with('/') { links.folder(path) } else { links.file(path) }) { "Cancel" }
+            }
+        }
+    };
+    Ok(project_page(&target, Tab::Files, main))
+}
+
+/// They are only suggestions, so a folder that cannot be listed has none.
+async fn subfolders(target: &Target, folder: &str) -> Vec<String> {
+    let listed = target.project.nearby().scan(folder, Scan::Level).window(SUGGESTIONS, SUGGESTIONS).await;
+    let items = listed.map(|window| window.items).unwrap_or_default();
+    items
+        .into_iter()
+        .filter_map(|item| if let Listed::Folder { path } = item { Some(path) } else { None })
+        .collect()
+}

@@ -1,0 +1,200 @@
+//! A folder as one download. The archive is written as it is sent, and is not compressed.
+
+use std::io;
+
+use async_zip::tokio::write::ZipFileWriter;
+use async_zip::{Compression, ZipDateTime, ZipEntryBuilder};
+use axum::body::{Body, Bytes};
+use axum::http::StatusCode;
+use axum::response::Response;
+use chrono::DateTime;
+use futures_util::{AsyncWriteExt, StreamExt, TryStreamExt, stream};
+use keel::raw::{is_named_like_a_lease, is_plain_path};
+use keel::{Attributes, ErrorKind, Kind, Project, Reader, Scan, Version, printable};
+use keel_http::Budget;
+use keel_proof::Listed;
+use tokio::io::DuplexStream;
+use tokio_util::io::ReaderStream;
+
+use crate::bounds::Turns;
+use crate::content::attachment;
+use crate::failure::{Failure, Result};
+use crate::pages::name_of;
+
+const MOST_FILES: usize = 100_000;
+
+/// What the archive's index holds for a file until the end, beside its name.
+const INDEX_BYTES: usize = 300;
+
+/// Files up to this size are read whole, several at once.
+const SMALL_BYTES: u64 = 64 * 1024;
+const SMALL_AT_ONCE: usize = 16;
+const PAGE_NAMES: usize = 500;
+const PIPE_BYTES: usize = 64 * 1024;
+
+/// A file, as far as it has been read.
+enum Content {
+    Whole(Bytes),
+    Large(Reader),
+    LeftOut(String),
+}
+
+struct Archive {
+    project: Project,
+    folder: String,
+    /// The one folder at the archive's top.
+    top: String,
+    left_out: String,
+}
+
+/// `folder` is empty, or ends in a slash.
+pub async fn of_folder(project: Project, folder: String, turns: &Turns, budget: &Budget) -> Result<Response> {
+    let turn = turns.zip()?;
+    let index_bytes = index_bytes(&project, &folder).await?;
+    let share = budget.answers.reserve(index_bytes + SMALL_AT_ONCE * SMALL_BYTES as usize).await;
+    let name = if folder.is_empty() { project.name() } else { name_of(&folder) };
+    let top = if is_portable(name) { name.to_owned() } else { "folder".into() };
+    let file_name = format!("{top}.zip");
+
+    let (sink, source) = tokio::io::duplex(PIPE_BYTES);
+    let writer = tokio::spawn(async move {
+        let _held = (turn, share);
+        Archive { project, folder, top, left_out: String::new() }.write(sink).await
+    });
+    // If the writer fails, the body ends in an error, and the browser sees a broken transfer.
+    let end = stream::once(async { writer.await?.map(|()| Bytes::new()) });
+    let bytes = ReaderStream::with_capacity(source, PIPE_BYTES).chain(end);
+    Ok(attachment(&file_name, "application/zip", Body::from_stream(bytes)))
+}
+
+/// Counts the folder first, since no error can be shown once the download has begun.
+async fn index_bytes(project: &Project, folder: &str) -> Result<usize> {
+    let mut pages = project.scan(folder, Scan::Below);
+    let mut files = 0;
+    let mut bytes = 0;
+    while let Some(items) = pages.next_of(PAGE_NAMES).await? {
+        files += items.len();
+        bytes += items
+            .iter()
+            .map(|(Listed::File { path, .. } | Listed::Folder { path })| INDEX_BYTES + path.len())
+            .sum::<usize>();
+        if files > MOST_FILES || bytes > MOST_FILES * 2 * INDEX_BYTES {
+            let why = format!(
+                "a zip takes at most {MOST_FILES} files, and fewer if their names are long; download the subfolders"
+            );
+            return Err(Failure::malformed(why));
+        }
+    }
+    if files == 0 && !folder.is_empty() {
+        return Err(Failure::new(StatusCode::NOT_FOUND, "there is no such folder"));
+    }
+    Ok(bytes)
+}
+
+/// Whether no program that unpacks this path would put it outside the archive's folder.
+fn is_portable(path: &str) -> bool {
+    !path.is_empty()
+        && is_plain_path(&path.replace('\\', "/"))
+        && !path.contains('\0')
+        && path.get(1..2) != Some(":")
+}
+
+impl Archive {
+    async fn write(mut self, sink: DuplexStream) -> io::Result<()> {
+        let mut zip = ZipFileWriter::with_tokio(sink);
+        let mut pages = self.project.scan(&self.folder, Scan::Below);
+        let project = self.project.clone();
+        let mut files = 0;
+        while let Some(items) = pages.next_of(PAGE_NAMES).await.map_err(io::Error::other)? {
+            files += items.len();
+            if files > 2 * MOST_FILES {
+                return Err(io::Error::other("the folder has grown too large"));
+            }
+            let mut reads = Vec::new();
+            for item in items {
+                if let Listed::File { path, version } = item
+                    && !is_named_like_a_lease(&path)
+                {
+                    reads.push(read(&project, path, version));
+                }
+            }
+            let mut reads = stream::iter(reads).buffered(SMALL_AT_ONCE);
+            while let Some((path, version, content)) = reads.try_next().await.map_err(io::Error::other)? {
+                self.add(&mut zip, &path, &version, content).await?;
+            }
+        }
+        if !self.left_out.is_empty() {
+            let note =
+                ZipEntryBuilder::new(format!("{} - left out.txt", self.top).into(), Compression::Stored);
+            zip.write_entry_whole(note.unix_permissions(0o100_644), self.left_out.as_bytes())
+                .await
+                .map_err(io::Error::other)?;
+        }
+        zip.close().await.map(drop).map_err(io::Error::other)
+    }
+
+    async fn add(
+        &mut self,
+        zip: &mut ZipFileWriter<DuplexStream>,
+        path: &str,
+        version: &Version,
+        content: Content,
+    ) -> io::Result<()> {
+        let name = format!("{}/{}", self.top, &path[self.folder.len()..]);
+        let content = if is_portable(&name) {
+            content
+        } else {
+            Content::LeftOut("its name has a part that is empty, . or ..".into())
+        };
+        let entry = entry_for(name, Attributes::of_version(path, version), version);
+        match content {
+            Content::Whole(bytes) => zip.write_entry_whole(entry, &bytes).await.map_err(io::Error::other),
+            Content::Large(file) => {
+                let mut writer = zip.write_entry_stream(entry).await.map_err(io::Error::other)?;
+                let mut blocks = Box::pin(file.stream(0..file.entry().size));
+                while let Some(block) = blocks.try_next().await.map_err(io::Error::other)? {
+                    writer.write_all(&block).await?;
+                }
+                writer.close().await.map_err(io::Error::other)
+            }
+            Content::LeftOut(why) => {
+                self.left_out += &format!("{}: {}\n", printable(path), printable(&why));
+                Ok(())
+            }
+        }
+    }
+}
+
+/// A symbolic link gives the file that it leads to.
+async fn read(project: &Project, path: String, version: Version) -> keel::Result<(String, Version, Content)> {
+    let is_link = Attributes::of_version(&path, &version).kind == Kind::Link;
+    let content = match project.open_followed(&path, version.clone()).await {
+        Err(error)
+            if is_link
+                && matches!(error.kind(), ErrorKind::Invalid | ErrorKind::NotFound | ErrorKind::Denied) =>
+        {
+            Content::LeftOut(error.to_string())
+        }
+        Err(error) => return Err(error),
+        Ok(_) if path.ends_with('/') && version.size() > 0 => {
+            Content::LeftOut("it is a file, and ends in a slash".into())
+        }
+        Ok(file) if file.entry().size > SMALL_BYTES => Content::Large(file),
+        Ok(file) => Content::Whole(file.read_at(0, SMALL_BYTES as usize).await?),
+    };
+    Ok((path, version, content))
+}
+
+fn entry_for(name: String, attributes: Attributes, version: &Version) -> ZipEntryBuilder {
+    let mode = match (attributes.kind, attributes.mode) {
+        (Kind::Folder, mode) => 0o040_700 | mode.unwrap_or(0o755) & 0o777,
+        (Kind::File, Some(mode)) => 0o100_000 | mode & 0o777,
+        _ => 0o100_644,
+    };
+    // The format has only the years from 1980 to 2107.
+    let seconds = attributes.modified.map_or((version.time.0 / 1_000_000) as i64, |time| time.seconds);
+    let time = DateTime::from_timestamp(seconds.clamp(315_532_800, 4_354_819_199), 0).unwrap_or_default();
+    ZipEntryBuilder::new(name.into(), Compression::Stored)
+        .unix_permissions(mode as u16)
+        .last_modification_date(ZipDateTime::from_chrono(&time))
+}
