@@ -92,7 +92,7 @@ pub async fn delete(target: Target, Query(agreed): Query<Agreed>) -> Result<Redi
     let target = target.into_folder();
     require_below_the_top(&target)?;
     match plan_delete(&target, None).await {
-        Ok(planned) => planned.as_agreed(&agreed, "deleted")?.run(Consent::Given, "deleted").await?,
+        Ok(planned) => planned.if_agreed(&agreed, "deleted")?.run(Consent::Given, "deleted").await?,
         // The browser has sent the request again.
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         Err(error) => return Err(error.into()),
@@ -115,7 +115,7 @@ pub async fn restore(target: Target, Query(agreed): Query<Agreed>) -> Result<Red
     let planned = plan_restore(&target).await?;
     // If there is nothing to do, the browser has sent the request again.
     if !planned.plan.steps().is_empty() {
-        planned.as_agreed(&agreed, "restored")?.run(Consent::Withheld, "restored").await?;
+        planned.if_agreed(&agreed, "restored")?.run(Consent::Withheld, "restored").await?;
     }
     Ok(Redirect::to(&target.links().folder(target.path())))
 }
@@ -177,7 +177,7 @@ async fn turn_for(folder: &Target, scan: Scan, advice: &str) -> Result<LongJob> 
 }
 
 impl Planned {
-    fn as_agreed(self, agreed: &Agreed, done: &str) -> Result<Self> {
+    fn if_agreed(self, agreed: &Agreed, done: &str) -> Result<Self> {
         if self.plan.digest().to_string() != agreed.contents {
             let advice = format!(
                 "the folder has changed since you were asked, so nothing was {done}; look at it, and try again"

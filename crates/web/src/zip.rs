@@ -35,7 +35,7 @@ const PIPE_BYTES: usize = 64 * 1024;
 /// A file, as far as it has been read.
 enum Content {
     Whole(Bytes),
-    Large(Reader),
+    Large(Box<Reader>),
     LeftOut(String),
 }
 
@@ -179,7 +179,7 @@ async fn read(project: &Project, path: String, version: Version) -> keel::Result
         Ok(_) if path.ends_with('/') && version.size() > 0 => {
             Content::LeftOut("it is a file, and ends in a slash".into())
         }
-        Ok(file) if file.entry().size > SMALL_BYTES => Content::Large(file),
+        Ok(file) if file.entry().size > SMALL_BYTES => Content::Large(file.into()),
         Ok(file) => Content::Whole(file.read_at(0, SMALL_BYTES as usize).await?),
     };
     Ok((path, version, content))

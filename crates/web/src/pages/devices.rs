@@ -27,7 +27,7 @@ pub async fn devices(State(account): State<Arc<Account>>, Query(view): Query<Vie
         it.key != account.keel.key() && it.added.as_ref().is_some_and(|it| Some(it.inviter) == ended)
     };
     let main = html! {
-        div.heading { h1 { "Devices" } }
+        div.heading { h1 { "Devices" @if let Some(user) = account.name.get() { " of " (name(user)) } } }
         @if view.invited.is_some() {
             p.notice.good role="status" { "That machine may now join. Go back to its terminal, and then reload this page." }
         }
