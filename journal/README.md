@@ -181,6 +181,8 @@ Language models wrote every entry, and made every review and check that one repo
 - [A review of epochs](review-of-epochs.md): the wait of rule R2, wrong ages, and why rule F2 can stay deleted
 - [A review of uploads](review-of-uploads.md): pushes, errands, and the tests that changed with them
 - [A sync that goes on](sync-watch.md): rounds of changed names, growing files, and a million jobs at once
+- [One pass, at once](one-pass-at-once.md): bundles end the guesses at a marker's order, and where they cannot
+- [A sync with little to do](a-sync-with-little-to-do.md): a bookmark, the feed, and 17 bytes for each file
 - [Order and databases in every copy](order-in-every-copy.md): one line for all copies, a database as one publication, and the histories that look alike
 - [A watch that keeps the order](order-in-a-watch.md): turns, pinned files, and what no order can satisfy
 - [A review of the watch and the gateways](review-of-watch-and-gateways.md): deletes that slipped through a later round, and a hidden name in a token

@@ -3,6 +3,8 @@
 **Decided:** `sync`, `cp -r` and a watch share one order (`order.rs`) and one line of turns. A database and its logs are one job (`database/`), which in Keel is one publication. In a watch, every closed file that has not arrived holds later changes back.
 The code is in `crates/sync`. It ends [PU4a](bugs/PU4a.md), [PU3b](bugs/PU3b.md) and [PU3c](bugs/PU3c.md). The last sections say what is left, and why.
 
+**Since then** [a pass is saved at once](one-pass-at-once.md), and the waves have gone.
+
 ## A database
 
 No order of single saves is safe. Keel has `(db0, log0)` and the source `(db1, log1)`. Both mixed pairs are corrupt, and `db0` alone lacks rows.
@@ -78,10 +80,3 @@ Two more are trade-offs, and no proofs:
 - **PU3e.** See the rate, above. Within a ring it ends once a leader keeps a run together. Across rings a change can follow another only by waiting for its certificate, and nothing tells which of 10,000 files are markers.
 
 Also known from the code alone: a plain command lists once, so a job that ends during the listing may have its marker listed and not its output. And files that a watch holds back in a doubt hold nothing else back.
-
-## Next steps
-
-1. Have a leader put no request ahead of one that it names. Then raise `NEWEST` for a folder in one ring, and measure again.
-2. Give `Stage` a condition, and let a publication begin in a mode that other writes do not end. Today any save in the folder would starve a watch's group.
-3. Give `order::sequence` an interval for each file, from its first close or its modification time to its last change. Overlapping intervals form a group, which `database::save_together` commits. Measure a first scan, where nearly all files tie.
-4. Send a mount's refused state's successor in such a group, with all that lies between (ND4).

@@ -36,8 +36,11 @@ These are the bytes that `keel ls` received, for a user with one project, in a c
 |---|---|---|
 | 1 | 19 kB | 11 kB |
 | 301 | 29 kB | 95 kB |
+| 10,001 | 55 kB | 2,779 kB |
 
-The old way took 6.6 MB among 1,000. **The row of 10,000 has no figure:** a busy machine did not create them within 330 s. It adds one answer from f+1 members for each 1,024 projects, and for each ring.
+The old way took 6.6 MB among 1,000, and 28 to 35 MB among 10,000. The list adds one answer from f+1 members for each 1,024 projects, and for each ring.
+
+The rings that the client knows are asked while the catalog is, and a right is proved at the floor that its ring's word has raised. By the code that is two fresh reads fewer in a row. It was not timed.
 
 ## Next
 

@@ -5,11 +5,6 @@ source "$KEEL_REPO/audit/bugs/demo.sh" || exit 2
 trap 'jobs -p | xargs -r kill -9' EXIT
 await() { for _ in $(seq 600); do grep -q "$1" feed && return; sleep 0.1; done; say 2 "cannot tell: $1 was never saved"; }
 start_watch() { keel sync --watch up keel://demo/w > /dev/null 2>&1 & }
-judge_order() {
-  await w/out; await w/finished
-  [ "$(grep -Eo 'w/(out|finished)' feed | head -1)" = w/out ] || say 1 "BUG: Keel committed the marker before its output"
-  say 0 RIGHT
-}
 must mkdir up
 keel watch keel://demo/w > feed 2>&1 &
 for try in $(seq 60); do echo "$try" | must keel cp - keel://demo/w/ready; sleep 0.5; ! grep -q w/ready feed || break; done

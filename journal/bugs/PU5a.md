@@ -27,6 +27,11 @@ We had thought that s3fs never lists one level at a time. It does, for a pattern
 - **Failing each listing that has such a link** stops `aws s3 sync` and `rm` in any project with a Python environment, and the first call would still raise nothing.
 - **Listing the folder's files under the link's name** is the only cure, but then writes and deletes must follow links too. [Following links](../following-links.md) says what goes wrong if they do not.
 
+So no answer that shows only true names ends it: `find` and `rm --recursive` send the same request, and one needs the files behind the link while the other must not touch them.
+
+**One cure is untried.** List the link *and* the names behind it, fail their reads as today, and take their deletes for those of absent keys. The pattern would then end in an error.
+It needs a bound on loops, and pages that go on inside a link. `rclone move` would count files that it has not moved.
+
 ## Test
 
 `audit/bugs/PU5a.py` shows it.

@@ -35,7 +35,7 @@ pub use handle::{Access, Change, ClosedProject, DeletedFile, DeletedPage, Earlie
 pub use handle::{AddedKeys, KeyHolders, LeftBehind, Lister, MissedRings, NewKey, Survivors, origin_of};
 pub use handle::{Addition, Changed, EndedRight, Feed, LiveDevice, MemberList, PlaceOfRight};
 pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE};
-pub use handle::{ListedSnapshot, Publication, Readable, TakenSnapshot, name_at, split_name};
+pub use handle::{Bundle, ListedSnapshot, Publication, Readable, TakenSnapshot, name_at, split_name};
 pub use handle::{guards_fit, moves_that_fit};
 pub use leases::{LEASE_SECONDS, LEASES, MOUNT_LABEL, is_lease, is_named_like_a_lease};
 pub use private::{Fingerprint, Holder, PrivacyError, Role};

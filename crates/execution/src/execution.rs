@@ -269,7 +269,9 @@ impl Execution {
             self.check_guards(request, provided)?;
         }
         match request.op.plain() {
-            Op::Extending(_) | Op::After(_) | Op::Provided(_) => return Err(Refusal::Invalid.into()),
+            Op::Extending(_) | Op::After(_) | Op::Provided(_) | Op::Bundled(_) => {
+                return Err(Refusal::Invalid.into());
+            }
             Op::Save { condition, content, metadata } => {
                 self.authorize_write(request)?;
                 let outcome = self.write(id, request, Write::save(*condition, *content, metadata))?;

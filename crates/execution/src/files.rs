@@ -22,6 +22,10 @@ impl Execution {
             return Ok(Outcome::Absent(latest));
         }
         let version = self.next_version(id, request, previous.as_ref(), content, metadata)?;
+        if let Some(bundled) = request.bundled() {
+            let overlap = overlaps::proven(request, previous.as_ref(), &version);
+            return self.add_to_bundle(request, bundled, version, overlap);
+        }
         if key.project == ProjectId::CATALOG {
             // The catalog's history shows who administered what, so no limit ever drops a version from it.
             self.state.add_version(key, previous.as_ref(), &version)?;

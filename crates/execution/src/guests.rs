@@ -1,9 +1,10 @@
 //! What a request may do by its author's grants (rules W28 and W29). ⚠ An operation that is not listed here needs a right in
 //! the whole project.
 
+use keel_proof::bundle::is_bundle;
 use keel_proof::call::Action;
 use keel_proof::grant::{Grant, LEAST_DROPPED_BYTES, OWN_FOR};
-use keel_proof::provided::Guard;
+use keel_proof::provided::{Guard, Names};
 use keel_proof::{Attested, Condition, Op, Refusal, Request, Right};
 
 use crate::execution::{Execution, Step, require};
@@ -82,6 +83,11 @@ impl Execution {
         let Some(grant) = covering.min_by_key(|grant| grant.link.is_some()) else { return Ok(false) };
         let condition = match request.op.plain() {
             Op::Save { condition, .. } => *condition,
+            // Each of its changes has been judged already, and the request must name its folder.
+            Op::Publish(publish) if is_bundle(publish.publication) => {
+                return Ok(matches!(&request.op, Op::Provided(it) if it.names != Names::Any));
+            }
+            Op::AbandonPublication(id) => return Ok(is_bundle(*id)),
             Op::Call(call) if grant.link.is_none() => match &call.action {
                 Action::Save { condition, .. } | Action::CompleteFromPart { condition, .. } => *condition,
                 Action::BeginUpload { .. } | Action::SavePart { .. } | Action::AbortUpload(_) => {

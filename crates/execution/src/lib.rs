@@ -16,6 +16,7 @@ mod appoint;
 mod attest;
 mod backlog;
 pub mod balance;
+mod bundles;
 mod calls;
 mod cap;
 mod catalog;

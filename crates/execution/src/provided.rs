@@ -29,7 +29,9 @@ impl Execution {
         for guard in &provided.guards {
             self.check_guard(request.key.project, guard)?;
         }
-        if provided.names != Names::Any && self.require_no_clash(request)? == Room::Undecided {
+        let room = if provided.names == Names::Any { Room::Free } else { self.require_no_clash(request)? };
+        // Only a bundle's folder can be undecided, and that is cleared when it is published.
+        if room == Room::Undecided && request.bundled().is_none() {
             let stamp = self.stamp(request.key.project)?;
             require(provided.names == Names::Cleared(stamp), Refusal::Uncleared(stamp))?;
         }
@@ -69,6 +71,12 @@ impl Execution {
             Room::Undecided => Err(Refusal::SpansRings.into()),
             Room::Taken(bytes) => Err(Refusal::Clash(Clash { path: 0, name_bytes: bytes as u16 }).into()),
         }
+    }
+
+    /// Whether a save of this path would give a file and a folder of this ring one name.
+    pub(crate) fn would_clash(&self, key: &Key) -> Result<bool, MissingNode> {
+        let is_taken = matches!(self.room_for(key.project, &key.path, &[])?, Room::Taken(_));
+        Ok(is_taken && !self.is_live_here(key.project, &key.path)?)
     }
 
     fn require_no_clash(&self, request: &Request) -> Step<Room> {

@@ -7,12 +7,16 @@
 
 use std::time::Duration;
 
+use keel_proof::bundle::is_bundle;
 use keel_proof::limits::{OPEN_PUBLICATIONS, PUBLICATION_IDLE, PUBLISHED_CHANGES, PUBLISHED_RECORD_BYTES};
 use keel_proof::map::MissingNode;
 use keel_proof::publication::{Publication, Publish, Stage};
 use keel_proof::state::{Chore, ChoreKind, StagedChange};
-use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, RequestId, Right, StackInfo, records};
+use keel_proof::{
+    Key, Ledger, ProjectId, PublicKey, Refusal, Request, RequestId, Right, StackInfo, Version, records,
+};
 
+use crate::bundles::overlap_of;
 use crate::execution::{Execution, Step, require};
 
 /// How often a project with publications is looked at.
@@ -26,23 +30,38 @@ impl Execution {
         let Request { author, key: Key { project, path: folder }, .. } = request.clone();
         let mut ledger = self.ledger(project)?;
         let open = self.state.publications(project)?;
-        let is_replaced = |it: &Publication| it.author == author && it.folder == folder;
+        let is_replaced = |it: &Publication| it.author == author && it.folder == folder && !is_bundle(it.id);
+        let open = Vec::from_iter(open.into_iter().filter(|it| !is_bundle(it.id)));
         let is_full = open.len() >= OPEN_PUBLICATIONS && !open.iter().any(is_replaced);
         let idlest = open.iter().min_by_key(|it| it.touched).filter(|_| is_full);
         self.end_publications(project, &mut ledger, |it| is_replaced(it) || Some(it) == idlest)?;
 
-        let (mut open, touched) = (self.state.publications(project)?, self.steady_time());
-        open.push(Publication {
+        let mut open = self.state.publications(project)?;
+        open.push(self.new_publication(id, author, &folder));
+        Ok(self.keep_publications(project, ledger, &open)?)
+    }
+
+    pub(crate) fn new_publication(&self, id: RequestId, author: PublicKey, folder: &str) -> Publication {
+        Publication {
             id,
             author,
-            folder,
-            touched,
+            folder: folder.into(),
+            touched: self.steady_time(),
             changes: 0,
             bytes: 0,
             record_bytes: 0,
             counted_records: 0,
-        });
-        self.state.set_publications(project, &open)?;
+        }
+    }
+
+    /// Writes the project's open publications, and the ledger that counts them.
+    pub(crate) fn keep_publications(
+        &mut self,
+        project: ProjectId,
+        mut ledger: Ledger,
+        open: &[Publication],
+    ) -> Result<(), MissingNode> {
+        self.state.set_publications(project, open)?;
         if !std::mem::replace(&mut ledger.is_publishing, true) {
             self.queue_check_of_publications(project)?;
         }
@@ -53,28 +72,39 @@ impl Execution {
     pub(crate) fn stage(&mut self, id: RequestId, request: &Request, stage: &Stage) -> Step {
         let (key, project) = (&request.key, request.key.project);
         let (mut publication, mut open) = self.own_publication(request, stage.publication)?;
-        let name = key.path.strip_prefix(&publication.folder).ok_or(Refusal::Invalid)?;
-        require(!self.state.is_staged(project, &publication, name)?, Refusal::Invalid)?;
+        require(!is_bundle(publication.id), Refusal::Invalid)?;
         let staged = self.next_version(id, request, None, stage.content, stage.metadata.clone())?;
-        let records = (&staged, self.state.latest(key)?, [&key.path; 3]);
+        let ledger = self.count_staged(&mut publication, key, &staged)?;
+        self.require_room(project, &self.ledger(project)?, &ledger)?;
+
+        self.state.stage(project, &publication, &key.path[publication.folder.len()..], &staged)?;
+        self.ledgers.insert(project, ledger);
+        open.push(publication);
+        Ok(self.state.set_publications(project, &open)?)
+    }
+
+    /// Counts one more change in the publication, and returns the ledger that counts it too. Nothing is written.
+    pub(crate) fn count_staged(
+        &self,
+        publication: &mut Publication,
+        key: &Key,
+        staged: &Version,
+    ) -> Step<Ledger> {
+        let name = key.path.strip_prefix(&publication.folder).ok_or(Refusal::Invalid)?;
+        require(!self.state.is_staged(key.project, publication, name)?, Refusal::Invalid)?;
+        let records = (staged, self.state.latest(key)?, [&key.path; 3]);
         publication.record_bytes += borsh::object_length(&records).map_err(|_| Refusal::Invalid)? as u64;
-        publication.bytes = publication.bytes.saturating_add(Ledger::cost(&staged));
+        publication.bytes = publication.bytes.saturating_add(Ledger::cost(staged));
         (publication.changes, publication.touched) = (publication.changes + 1, self.steady_time());
         let fits =
             publication.changes <= PUBLISHED_CHANGES && publication.record_bytes <= PUBLISHED_RECORD_BYTES;
         require(fits, Refusal::TooMuchToPublish)?;
-        let before = self.ledger(project)?;
-        let mut ledger =
-            Ledger { live_bytes: before.live_bytes.saturating_add(Ledger::cost(&staged)), ..before };
-        let counted = records::of_staged(key.path.len(), &staged);
+        let mut ledger = self.ledger(key.project)?;
+        ledger.live_bytes = ledger.live_bytes.saturating_add(Ledger::cost(staged));
+        let counted = records::of_staged(key.path.len(), staged);
         publication.counted_records += counted;
         ledger.records.count(counted);
-        self.require_room(project, &before, &ledger)?;
-
-        self.state.stage(project, &publication, name, &staged)?;
-        self.ledgers.insert(project, ledger);
-        open.push(publication);
-        Ok(self.state.set_publications(project, &open)?)
+        Ok(ledger)
     }
 
     pub(crate) fn publish_staged(&mut self, id: RequestId, request: &Request, publish: &Publish) -> Step {
@@ -84,8 +114,12 @@ impl Execution {
         require(publish.era == self.rules.committee.era, Refusal::Overtaken)?;
         require(publish.changes == publication.changes, Refusal::Outdated)?;
         self.weigh_published(publication.changes);
-        let mut changes = self.state.staged_changes(project, &publication)?;
-        // Those of this very batch are not among them.
+        let is_bundle = is_bundle(publication.id);
+        let mut changes = match is_bundle {
+            true => self.changes_of_bundle(request, &publication)?,
+            false => self.state.staged_changes(project, &publication)?,
+        };
+        // Only a bundle's have those of this very batch among them.
         require(changes.len() == publication.changes as usize, Refusal::Outdated)?;
         let (mut ledger, mut replacements) = (self.ledger(project)?, Vec::with_capacity(changes.len()));
         ledger.live_bytes = ledger.live_bytes.saturating_sub(publication.bytes);
@@ -93,10 +127,11 @@ impl Execution {
         for StagedChange { key, latest, staged } in &mut changes {
             // Rule T6: the new number would say that the bytes were stored in this era.
             require(staged.number.era() == publish.era, Refusal::Overtaken)?;
+            let overlap = if is_bundle { overlap_of(latest.as_ref(), staged) } else { None };
             staged.number = self.number_after(latest.as_ref())?;
             staged.stack = StackInfo::after(latest.as_ref(), ledger.settings.versioning);
             (staged.request, staged.time, staged.born) = (id, self.time, self.born());
-            replacements.push(self.plan_replacement(&mut ledger, key, latest.as_ref(), staged, None)?);
+            replacements.push(self.plan_replacement(&mut ledger, key, latest.as_ref(), staged, overlap)?);
         }
         // All but deletes of absent files count already. Nothing may be refused after this.
         self.require_room(project, &self.ledger(project)?, &ledger)?;

@@ -203,7 +203,8 @@ impl Execution {
             ledger.snapshots.written = self.born();
         }
         self.end_publications(project, ledger, |it| {
-            files.clone().any(|file| file.path.starts_with(&it.folder))
+            !keel_proof::bundle::is_bundle(it.id)
+                && files.clone().any(|file| file.path.starts_with(&it.folder))
         })
     }
 

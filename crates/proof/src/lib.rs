@@ -59,7 +59,7 @@ pub use files::request::{Condition, Entry, Op, Outcome, Refusal, Request, Reques
 pub use files::save_proof::{ChunkRun, ProvenName, ProvenSave, SaveProof};
 pub use files::version::{Metadata, Restored, SealedKeys, SealedVersion, StackInfo, Version, Versioning};
 pub use files::{
-    after, call, citation, countersigned, first_rules, grant, guard, overlap, propagation, provided,
+    after, bundle, call, citation, countersigned, first_rules, grant, guard, overlap, propagation, provided,
     publication, records, removal, room, snapshot, upload,
 };
 pub use ids::{

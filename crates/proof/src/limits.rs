@@ -43,7 +43,7 @@ pub const PUBLISHED_CHANGES: u32 = 21_000;
 /// The paths and versions, with their metadata, that one publication may write. The versions that it replaces count too.
 pub const PUBLISHED_RECORD_BYTES: u64 = 16 * 1024 * 1024;
 
-/// The publications that one project may have open in a ring. One more ends the one that has been idle longest.
+/// The publications that one project may have open in a ring, and as many bundles. One more ends the one that has been idle longest.
 pub const OPEN_PUBLICATIONS: usize = 64;
 
 /// A publication ends this long after its last request.

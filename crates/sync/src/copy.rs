@@ -1,4 +1,4 @@
-//! A plain copy of many files. It compares nothing, but keeps a sync's [order](crate::order), and its
+//! A plain copy of many files. It compares nothing, but is one [pass](crate::pass) as a sync is, and keeps
 //! [databases](crate::database) whole.
 
 use std::cell::RefCell;
@@ -7,14 +7,15 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Attributes, Error, Kind, Pick, Recency, User};
-use keel_proof::{Condition, Key, Metadata};
+use keel_proof::{Condition, Key, Metadata, RequestId};
 
 use crate::database::{
     Format, INDEX_ENDING, LocalPart, Part, endings, has_whole_pages, save_together, write_together,
 };
 use crate::download::download_in_turn;
 use crate::order::{Commit, Finish, Moment, Place, sequence};
-use crate::turns::{Turn, Waits, run_in_waves};
+use crate::pass::{self, Changes, Pass, Worker};
+use crate::turns::{Need, Turn, Waits};
 use crate::upload::Ready;
 use crate::{
     Conflict, Done, Entry, Expect, LinkRule, LocalChange, LocalEntry, LocalPath, Remote, Source, Stored,
@@ -32,10 +33,22 @@ pub struct Copier<'a> {
     /// They are added to those that the source gives a file.
     pub labels: &'a Metadata,
     pub links: &'a LinkRule,
+    /// Called as each transfer's bytes have moved.
+    pub on_job: &'a dyn Fn(),
+}
+
+/// Which files of a folder hold the others back, if they are not copied.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Holding {
+    All,
+    /// All but those that the destination has already.
+    Absent,
+    /// None, and each is saved as soon as it can be.
+    None,
 }
 
 /// A transfer, with its logs if it is a database's.
-struct Job {
+pub struct Job {
     transfer: Transfer,
     logs: Option<Box<Logs>>,
 }
@@ -83,19 +96,41 @@ impl Transfer {
 }
 
 impl Copier<'_> {
-    /// Copies files that the user has named, side by side. `take` gets each result. Returns how many were never begun.
-    pub async fn copy_each(&self, transfers: Vec<Transfer>, mut take: impl FnMut(Result<Done>)) -> usize {
+    async fn copy_each(&self, transfers: Vec<Transfer>, mut take: impl FnMut(Result<Done>)) -> usize {
         let jobs = self.jobs(transfers, &mut take).await;
-        let place = |job: &Job| if self.comes_last(job) { Place::Signs } else { Place::Bulk };
-        self.run(Vec::from_iter(jobs.into_iter().map(|job| (place(&job), job))), take).await
+        let (links, others): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|job| self.comes_last(job));
+        let mut given_up = 0;
+        for jobs in [others, links] {
+            let jobs = Vec::from_iter(jobs.into_iter().map(|job| job.at(Place::Free, Holding::None)));
+            given_up += if given_up == 0 { self.run(&jobs, &mut take).await } else { jobs.len() };
+        }
+        given_up
     }
 
-    /// The same for a folder's files, which arrive in their order.
-    pub async fn copy_in_order(&self, transfers: Vec<Transfer>, mut take: impl FnMut(Result<Done>)) -> usize {
-        let jobs = self.jobs(transfers, &mut take).await;
+    /// `take` gets each result. Returns how many were never begun.
+    pub async fn copy(
+        &self,
+        transfers: Vec<Transfer>,
+        holding: Holding,
+        mut take: impl FnMut(Result<Done>),
+    ) -> usize {
+        if holding == Holding::None {
+            return self.copy_each(transfers, take).await;
+        }
+        let mut has_failed = false;
+        let mut take_failure = |failure| {
+            has_failed = true;
+            take(failure);
+        };
+        let jobs = self.jobs(transfers, &mut take_failure).await;
         let count = jobs.len();
-        match self.in_order(jobs).await {
-            Ok(jobs) => self.run(jobs, take).await,
+        let jobs = if has_failed { Err(Waits.into()) } else { self.in_order(jobs).await };
+        match jobs {
+            Ok(jobs) => {
+                let jobs = jobs.into_iter().enumerate().map(|(at, job)| job.at(Place::InLine(at), holding));
+                self.run(&Vec::from_iter(jobs), take).await
+            }
+            Err(_) if count == 0 => 0,
             Err(error) => {
                 take(Err(error));
                 count - 1
@@ -190,7 +225,7 @@ impl Copier<'_> {
         }
     }
 
-    async fn in_order(&self, jobs: Vec<Job>) -> Result<Vec<(Place, Job)>> {
+    async fn in_order(&self, jobs: Vec<Job>) -> Result<Vec<Job>> {
         let moments = stream::iter(&jobs).map(|job| self.moment_of(job));
         let moments: Vec<_> = moments.buffered(AT_ONCE).try_collect().await?;
         let names = Vec::from_iter(jobs.iter().map(|job| job.transfer.destination()));
@@ -199,13 +234,7 @@ impl Copier<'_> {
         let mut ordered = Vec::from_iter(order.into_iter().filter_map(|at| jobs[at].take()));
         ordered.extend(jobs.into_iter().flatten());
         ordered.sort_by_key(|job| self.comes_last(job));
-        let count = ordered.len();
-        Ok(Vec::from_iter(ordered.into_iter().enumerate().map(|(at, job)| match &job.transfer {
-            upload @ Transfer::Upload(..) => {
-                (Place::InLine(at).in_plain_upload(count - 1 - at, upload.kind(), upload.size()), job)
-            }
-            Transfer::Download(..) => (Place::InLine(at), job),
-        })))
+        Ok(ordered)
     }
 
     /// Other authors' links do, as their rule needs.
@@ -227,47 +256,47 @@ impl Copier<'_> {
         Ok(last)
     }
 
-    async fn run(&self, jobs: Vec<(Place, Job)>, mut take: impl FnMut(Result<Done>)) -> usize {
-        let start = |mut turn: Turn, job: Job| {
-            turn.is_one_request = job.logs.is_none();
-            (job.transfer.size(), async move { turn.run(self.run_one(job, &turn)).await })
-        };
+    async fn run(&self, jobs: &[pass::Job<Job>], mut take: impl FnMut(Result<Done>)) -> usize {
+        let pass = Pass { user: self.user, worker: self, line: &RefCell::default(), on_job: self.on_job };
         let mut waiting = 0_usize;
-        let given_up = run_in_waves(&RefCell::default(), jobs, start, |result| match result {
-            Ok(done) => done.into_iter().for_each(|done| take(Ok(done))),
-            Err(error) if error.is::<Waits>() => waiting += 1,
-            Err(error) => take(Err(error)),
-        })
-        .await;
+        let given_up = pass
+            .run(jobs, |result| match result {
+                Ok(done) => done.into_iter().for_each(|(done, ())| take(Ok(done))),
+                Err(error) if error.is::<Waits>() => waiting += 1,
+                Err(error) => take(Err(error)),
+            })
+            .await;
         if waiting > 0 {
             take(Err(Waits.into()));
         }
         given_up + waiting.saturating_sub(1)
     }
 
-    async fn run_one(&self, Job { transfer, logs }: Job, turn: &Turn) -> Result<Vec<Done>> {
+    async fn run_one(&self, Job { transfer, logs }: &Job, turn: &Turn) -> Result<Vec<Done>> {
         match (transfer, logs) {
             (Transfer::Upload(source, to, condition), None) => {
                 let upload = async {
-                    let ready = self.ready(&source, &to).await?;
+                    let ready = self.ready(source, to).await?;
                     if source.size() == u64::MAX && has_whole_pages(ready.size()) {
-                        Box::pin(self.require_no_log(&to)).await?;
+                        Box::pin(self.require_no_log(to)).await?;
                     }
-                    let saved = ready.save(self.user, condition, turn, |_| async { Ok(()) }).await?;
+                    let saved = ready.save(self.user, *condition, turn, |_| async { Ok(()) }).await?;
                     anyhow::Ok(vec![ready.copied(saved).done])
                 };
                 upload.await.with_context(|| to.address.to_string())
             }
             (Transfer::Download(file, path), None) => {
                 let expect = async { Ok(Expect::Anything) };
-                Ok(vec![download_in_turn(self.user, &file, path, expect, self.links, turn).await?.done])
+                Ok(vec![
+                    download_in_turn(self.user, file, path.clone(), expect, self.links, turn).await?.done,
+                ])
             }
             (Transfer::Upload(source, to, condition), Some(logs)) => {
-                let saved = Box::pin(self.save_database(source, &to, condition, *logs, turn)).await;
+                let saved = Box::pin(self.save_database(source, to, *condition, logs, turn)).await;
                 saved.with_context(|| to.address.to_string())
             }
             (Transfer::Download(file, path), Some(logs)) => {
-                Box::pin(self.write_database(file, path, *logs, turn)).await
+                Box::pin(self.write_database(file.clone(), path.clone(), logs, turn)).await
             }
         }
     }
@@ -278,19 +307,23 @@ impl Copier<'_> {
 
     async fn save_database(
         &self,
-        source: Source,
+        source: &Source,
         database: &Remote,
         condition: Condition,
-        logs: Logs,
+        logs: &Logs,
         turn: &Turn,
     ) -> Result<Vec<Done>> {
-        let mut parts = Vec::new();
-        for transfer in [Transfer::Upload(source, database.clone(), condition)].into_iter().chain(logs.copied)
-        {
+        let save = Some(self.ready(source, database).await?);
+        let mut parts = vec![Part { save, to: database.clone(), condition }];
+        for transfer in &logs.copied {
             let Transfer::Upload(source, to, condition) = transfer else { continue };
-            parts.push(Part { save: Some(self.ready(&source, &to).await?), to, condition });
+            parts.push(Part {
+                save: Some(self.ready(source, to).await?),
+                to: to.clone(),
+                condition: *condition,
+            });
         }
-        for ending in logs.old {
+        for ending in &logs.old {
             let address = database.address.with_path(format!("{}{ending}", database.address.path));
             parts.push(Part {
                 to: Remote { address, ..*database },
@@ -310,18 +343,50 @@ impl Copier<'_> {
         &self,
         file: Stored,
         path: LocalPath,
-        logs: Logs,
+        logs: &Logs,
         turn: &Turn,
     ) -> Result<Vec<Done>> {
         let part = |path, file| LocalPart { path, expect: Expect::Anything, file };
         let old = Vec::from_iter(logs.old.iter().map(|ending| path.with_ending(ending)));
         let mut parts = Vec::from_iter(old.iter().map(|log| part(log.clone(), None)));
-        for transfer in logs.copied {
+        for transfer in &logs.copied {
             let Transfer::Download(file, path) = transfer else { continue };
-            parts.push(part(path, Some(file)));
+            parts.push(part(path.clone(), Some(file.clone())));
         }
         let copies = write_together(self.user, part(path, Some(file)), parts, turn).await?;
         let removed = old.into_iter().map(|log| Done::Local(LocalChange::Deleted, log, Kind::File));
         Ok(Vec::from_iter(copies.into_iter().map(|copy| copy.done).chain(removed)))
+    }
+}
+
+impl Job {
+    fn at(self, place: Place, holding: Holding) -> pass::Job<Self> {
+        let is_file = self.transfer.kind() == Kind::File;
+        let need = match holding {
+            Holding::All if is_file => Need::Always,
+            Holding::Absent if is_file => Need::UnlessThere,
+            _ => Need::None,
+        };
+        let (to, may_replace) = match &self.transfer {
+            Transfer::Upload(_, to, condition) => {
+                (Some(to.clone()), is_file && *condition != Condition::Absent)
+            }
+            Transfer::Download(..) => (None, false),
+        };
+        let is_one_request = self.logs.is_none();
+        pass::Job { place, size: self.transfer.size(), to, may_replace, is_one_request, need, task: self }
+    }
+}
+
+impl Worker for Copier<'_> {
+    type Task = Job;
+    type Note = ();
+
+    async fn work(&self, job: &Job, turn: &Turn) -> Result<Changes<()>> {
+        Ok(Vec::from_iter(self.run_one(job, turn).await?.into_iter().map(|done| (done, ()))))
+    }
+
+    async fn note_request(&self, _: &[pass::Job<Job>], _: RequestId) -> Result<(), Error> {
+        Ok(())
     }
 }

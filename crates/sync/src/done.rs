@@ -23,6 +23,17 @@ pub enum Done {
     Local(LocalChange, LocalPath, Kind),
 }
 
+impl Done {
+    /// The version that was made in Keel, if one was.
+    pub(crate) fn saved(&self) -> Option<&Saved> {
+        if let Self::Saved(_, saved) | Self::Deleted(_, saved) = self { Some(saved) } else { None }
+    }
+
+    pub(crate) fn saved_mut(&mut self) -> Option<&mut Saved> {
+        if let Self::Saved(_, saved) | Self::Deleted(_, saved) = self { Some(saved) } else { None }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub enum LocalChange {
     Made,

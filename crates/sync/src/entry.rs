@@ -66,6 +66,18 @@ impl Stamp {
         Self { inode: other.inode, ..self } == other
     }
 
+    pub(crate) fn numbers(self) -> [u64; 6] {
+        let Self { inode, size, modified, changed } = self;
+        [
+            inode,
+            size,
+            modified.seconds as u64,
+            modified.nanos.into(),
+            changed.seconds as u64,
+            changed.nanos.into(),
+        ]
+    }
+
     /// A short text that a write changes, and a rename does not.
     pub(crate) fn digest(self) -> String {
         format!("{:.16}", Hash::of("kept file 1", &(self.size, self.modified)))

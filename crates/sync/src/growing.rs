@@ -70,7 +70,8 @@ pub async fn look_again(listed: &LocalEntry) -> Result<LocalEntry> {
     let path = listed.path.clone();
     let entry = on_disk(move || LocalEntry::at(&path)).await;
     let entry = entry.with_context(|| format!("cannot read {}", listed.path))?;
-    entry.filter(|entry| entry.attributes.kind == listed.attributes.kind).context(Changed)
+    let entry = entry.filter(|entry| entry.attributes.kind == listed.attributes.kind);
+    entry.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "it has gone")).context(Changed)
 }
 
 fn read_start(file: &File, before: &LocalEntry) -> Result<Vec<u8>> {

@@ -36,6 +36,7 @@ mod local;
 mod order;
 mod pair;
 mod parts;
+mod pass;
 mod scope;
 mod stored;
 mod turns;
@@ -43,7 +44,7 @@ mod upload;
 
 pub use address::Remote;
 pub use conflict::{Conflict, Doubt};
-pub use copy::{Copier, Transfer};
+pub use copy::{Copier, Holding, Transfer};
 pub use done::{Copied, Done, LocalChange};
 pub use entry::{Entry, LocalEntry, State};
 pub use exclude::{Excludes, Exclusions};

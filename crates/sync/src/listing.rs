@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, ensure};
-use keel_client::User;
+use keel_client::{Kind, User};
 
 use crate::local::Disks;
 use crate::scope::Subtrees;
@@ -41,6 +41,18 @@ pub struct Unstorable {
     pub why: String,
     /// False for a socket, a pipe or a device.
     pub may_hold_bytes: bool,
+}
+
+impl Unstorable {
+    /// Whether a marker may tell of it: it is a file, or a folder that is seen to hold any. `lost+found` is neither.
+    pub fn holds_others_back(&self) -> bool {
+        let Ok(Some(entry)) = LocalEntry::at(&self.path) else { return false };
+        match entry.attributes.kind {
+            Kind::File => true,
+            Kind::Link => false,
+            Kind::Folder => self.path.to_path().read_dir().is_ok_and(|mut items| items.next().is_some()),
+        }
+    }
 }
 
 impl Listing {

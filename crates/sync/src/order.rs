@@ -1,4 +1,5 @@
-//! The order in which files were finished, as far as their times or their versions tell.
+//! The order in which files were finished, as far as their times or their versions tell. It decides only where no
+//! [bundle](crate::pass) can: between rings, between the parts of a large pass, and on a disk.
 
 use std::collections::BTreeMap;
 
@@ -12,22 +13,13 @@ use keel_proof::{Height, Time, VersionNumber};
 use crate::listing::folders_above;
 use crate::{LocalEntry, Stored, keel_cause};
 
-/// How many of a plain upload's last changes keep their order.
-const NEWEST: usize = 16;
-
 /// When a change takes effect.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Place {
-    /// Before all others, in any order.
-    Bulk,
-    /// After those, in any order. It holds no data, and so can only tell of other files.
-    Signs,
     /// As soon as it can.
     Free,
-    /// After those with a lower number.
+    /// After those with a lower number, or with them.
     InLine(usize),
-    /// After all that are in line.
-    Last,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,27 +80,6 @@ pub fn sequence<'a>(files: impl Iterator<Item = (&'a str, Option<Moment>)>) -> V
     let mut order = Vec::from_iter(placed.into_values());
     order.sort_unstable();
     Vec::from_iter(order.into_iter().map(|(_, at)| at))
-}
-
-impl Place {
-    /// The place in a plain upload of a change that this many others follow. ⚠ A long line is slow, since a leader lets
-    /// some requests go first, and each step to another ring takes a round trip.
-    pub fn in_plain_upload(self, followers: usize, kind: Kind, size: u64) -> Self {
-        match (kind, size) {
-            _ if followers < NEWEST => self,
-            (Kind::File, 0) | (Kind::Link, _) => Self::Signs,
-            _ => Self::Bulk,
-        }
-    }
-
-    /// The changes of one wave begin when all of the wave before have ended.
-    pub fn wave(self) -> u8 {
-        match self {
-            Self::Bulk => 0,
-            Self::Signs => 1,
-            Self::Free | Self::InLine(_) | Self::Last => 2,
-        }
-    }
 }
 
 impl Finish {

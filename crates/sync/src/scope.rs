@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::database::companions;
 use crate::listing::{folders_above, split};
 
 /// A set of names, each of which stands for a file, or for a folder with all that it holds.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Subtrees(BTreeSet<String>);
 
 /// Some subtrees, and the folders on the way to them. Of such a folder only its own entry is in the scope.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Scope {
     is_whole: bool,
     trees: Subtrees,
@@ -47,6 +48,28 @@ impl Scope {
         if !name.is_empty() && !name.ends_with('/') {
             self.trees.insert(name);
         }
+    }
+
+    /// As [`Self::add`], with the names that must be judged together with this one.
+    pub fn add_with_companions(&mut self, name: &str) {
+        self.add(name);
+        if !name.is_empty() && !name.ends_with('/') {
+            companions(name).for_each(|companion| self.add(&companion));
+        }
+    }
+
+    /// Whether [`Self::select`] takes this name.
+    pub fn has(&self, name: &str) -> bool {
+        let (folder, part) = split(name);
+        self.is_whole
+            || name.is_empty()
+            || self.ways.get(folder).is_some_and(|it| it.contains(part))
+            || self.has_tree(name)
+    }
+
+    /// Whether it has all that is at and below this name.
+    pub fn has_tree(&self, name: &str) -> bool {
+        self.trees.hold(name)
     }
 
     /// The parts to look at in a folder. `None` stands for all.

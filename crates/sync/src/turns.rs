@@ -1,8 +1,9 @@
 //! A folder's jobs move their bytes side by side, and take effect one after another.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use keel::raw::PLACE_LABEL;
@@ -13,15 +14,13 @@ use tokio::task::coop::unconstrained;
 
 use crate::growing::Changed;
 use crate::keel_cause;
-use crate::order::Place;
-use crate::run_jobs;
 
 /// How many jobs may hold a small file's draft open while they wait.
 const NEAR: usize = 128;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "later changes are held back, so that none arrives before a file that was not copied; mend that, or --exclude it"
+    "other changes are held back, so that none arrives before a file that was not copied; mend that, or --exclude it"
 )]
 pub struct Waits;
 
@@ -44,8 +43,29 @@ pub struct Turn {
     is_stopped: Sender<bool>,
     /// Whether the job is done once its request applies, so that the next may name that request.
     pub is_one_request: bool,
-    /// Whether later jobs wait even if only a person can mend this one's failure.
-    pub is_needed: bool,
+    pub need: Need,
+    bundle: Option<Arc<Staging>>,
+    has_sent: AtomicBool,
+}
+
+/// Which of a job's failures hold the others back, besides those that [always do](holds_back).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    None,
+    /// Any, unless its file has gone.
+    Always,
+    /// Nor if the file is being rewritten. A watch would otherwise wait for ever.
+    UnlessChanged,
+    /// Nor if the destination has such a file already.
+    UnlessThere,
+}
+
+/// What the jobs of one bundle share.
+pub struct Staging {
+    pub stager: User,
+    /// How many have sent a request.
+    pub sent: Sender<usize>,
+    pub is_stopped: Sender<bool>,
 }
 
 #[derive(Clone, Default)]
@@ -62,8 +82,14 @@ enum Progress {
 impl Line {
     /// A turn that all later ones wait for.
     pub fn join(&mut self) -> Turn {
-        let mut turn = self.aside();
-        turn.is_stopped = self.is_stopped.clone();
+        self.given += 1;
+        let turn = Turn {
+            place: Some(self.given),
+            before: self.last.back().cloned(),
+            far_before: self.last.front().filter(|_| self.last.len() == NEAR).cloned(),
+            is_stopped: self.is_stopped.clone(),
+            ..Turn::at_once()
+        };
         self.last.push_back(turn.own.subscribe());
         if self.last.len() > NEAR {
             self.last.pop_front();
@@ -75,24 +101,18 @@ impl Line {
         *self.is_stopped.borrow()
     }
 
-    pub fn turn_at(&mut self, place: Place) -> Turn {
-        match place {
-            Place::Free => Turn::at_once(),
-            Place::Bulk | Place::Signs => {
-                Turn { is_stopped: Sender::new(self.is_stopped()), ..Turn::at_once() }
-            }
-            Place::InLine(_) => self.join(),
-            Place::Last => self.aside(),
-        }
+    /// Keeps every later job from taking effect.
+    pub fn stop(&mut self) {
+        self.join().stop();
     }
 
-    /// A turn that none waits for.
-    fn aside(&mut self) -> Turn {
+    /// A turn that waits for no other, since its change is only staged.
+    pub fn join_bundle(&mut self, bundle: &Arc<Staging>) -> Turn {
         self.given += 1;
         Turn {
             place: Some(self.given),
-            before: self.last.back().cloned(),
-            far_before: self.last.front().filter(|_| self.last.len() == NEAR).cloned(),
+            is_stopped: bundle.is_stopped.clone(),
+            bundle: Some(Arc::clone(bundle)),
             ..Turn::at_once()
         }
     }
@@ -108,7 +128,9 @@ impl Turn {
             far_before: None,
             is_stopped: Sender::default(),
             is_one_request: true,
-            is_needed: false,
+            need: Need::None,
+            bundle: None,
+            has_sent: AtomicBool::new(false),
         }
     }
 
@@ -120,8 +142,7 @@ impl Turn {
             Some(Error::Refused(Refusal::Early)) => Waits.into(),
             _ => error,
         });
-        let stops =
-            result.as_ref().is_err_and(|error| holds_back(error) || self.is_needed && !has_moved_on(error));
+        let stops = result.as_ref().is_err_and(|error| holds_back(error) || self.need.covers(error));
         if stops || self.come().await.is_err() {
             self.stop();
         } else if !matches!(*self.own.borrow(), Progress::Stopped) {
@@ -131,7 +152,7 @@ impl Turn {
     }
 
     /// Keeps every later job from taking effect.
-    pub fn stop(&self) {
+    fn stop(&self) {
         self.is_stopped.send_replace(true);
         self.own.send_replace(Progress::Stopped);
     }
@@ -139,6 +160,11 @@ impl Turn {
     /// A version does not say where in its block it was.
     pub fn label(&self, labels: &mut Metadata) {
         labels.extend(self.place.map(|place| (PLACE_LABEL.into(), place.to_string().into_bytes().into())));
+    }
+
+    /// The user who stages this job's changes, if it is in a bundle.
+    pub fn stager(&self) -> Option<&User> {
+        self.bundle.as_ref().map(|bundle| &bundle.stager)
     }
 
     pub fn is_in_line(&self) -> bool {
@@ -169,6 +195,16 @@ impl Turn {
         self.label(&mut labels);
         if self.is_in_line() {
             staged = user.store(key, staged).await?;
+        }
+        if let Some(bundle) = &self.bundle {
+            let update = bundle.stager.prepare_staged(key, staged, condition, labels).await?;
+            let count = || {
+                if !self.has_sent.swap(true, Ordering::Relaxed) {
+                    bundle.sent.send_modify(|sent| *sent += 1);
+                }
+            };
+            // Its outcome would not say that the file was saved.
+            return user.submit_ahead(&update, count).await.map_err(Error::without_ticket);
         }
         let mut refused = None;
         loop {
@@ -221,30 +257,17 @@ impl Turn {
     }
 }
 
-/// As [`run_jobs`], wave by wave. `jobs` are in the order of their places, and `start` gives each one's size too. No later
-/// wave follows a failure that [holds back](holds_back).
-pub async fn run_in_waves<Job, T, Running: Future<Output = Result<T>>>(
-    line: &RefCell<Line>,
-    jobs: Vec<(Place, Job)>,
-    start: impl Fn(Turn, Job) -> (u64, Running),
-    mut take: impl FnMut(Result<T>),
-) -> usize {
-    let mut waves: [Vec<_>; 3] = Default::default();
-    jobs.into_iter().for_each(|(place, job)| waves[usize::from(place.wave())].push((place, job)));
-    let mut given_up = 0;
-    for wave in waves {
-        let mut holds_later = false;
-        let jobs = wave.into_iter().map(|(place, job)| start(line.borrow_mut().turn_at(place), job));
-        given_up += run_jobs(jobs, |result| {
-            holds_later |= result.as_ref().is_err_and(holds_back);
-            take(result);
-        })
-        .await;
-        if holds_later {
-            line.borrow().is_stopped.send_replace(true);
+impl Need {
+    fn covers(self, error: &anyhow::Error) -> bool {
+        let cause = error.chain().find_map(|cause| cause.downcast_ref::<std::io::Error>());
+        let has_gone = cause.is_some_and(|cause| cause.kind() == ErrorKind::NotFound);
+        match self {
+            Self::None => false,
+            Self::Always => !has_gone,
+            Self::UnlessChanged => !has_gone && !error.is::<Changed>(),
+            Self::UnlessThere => !has_gone && !matches!(keel_cause(error), Some(Error::Conflict { .. })),
         }
     }
-    given_up
 }
 
 async fn passed(turn: &Option<Receiver<Progress>>) -> Result<(), Waits> {
@@ -258,12 +281,6 @@ async fn progress_of(turn: &Option<Receiver<Progress>>, is_ready: impl Fn(&Progr
     let Some(mut turn) = turn.clone() else { return Progress::Passed };
     // A task that had to yield after every few turns would pass them on slowly.
     unconstrained(turn.wait_for(is_ready)).await.map_or(Progress::Stopped, |progress| progress.clone())
-}
-
-/// Whether the file has been changed or removed since it was listed.
-fn has_moved_on(error: &anyhow::Error) -> bool {
-    let cause = error.chain().find_map(|cause| cause.downcast_ref::<std::io::Error>());
-    error.is::<Changed>() || cause.is_some_and(|cause| cause.kind() == ErrorKind::NotFound)
 }
 
 /// Whether this error passes with time or with more room, so that later changes always wait for it. Any other is about

@@ -218,7 +218,7 @@ fn an_object_with_bytes_and_a_folders_name_is_never_dropped_and_stops_no_other_f
     shell.fails("mv -r keel://demo/x keel://other", 2, "nothing was moved");
     assert_eq!(shell.run("cat keel://demo/x/"), "precious");
     for (command, folder) in [("sync", "synced"), ("cp -r", "copied")] {
-        shell.fails(&format!("{command} keel://demo/x {folder}"), 1, "named like a folder");
+        shell.fails(&format!("{command} --keep-going keel://demo/x {folder}"), 1, "named like a folder");
         assert_eq!(shell.script(&format!("cat {folder}/a {folder}/sub/b")), "preciousprecious");
     }
 }

@@ -117,7 +117,7 @@ fn a_folder_goes_up_and_comes_down_within_its_bounds() {
     assert_eq!(shell.json("ls -r keel://demo/t/", "size"), [5, large.len(), 0]);
 
     shell.run("cp --yes keel://demo/hello.txt keel://demo/t/../escaped");
-    shell.fails("cp -r keel://demo/t copy", 1, "not safe as a local path");
+    shell.fails("cp -r --keep-going keel://demo/t copy", 1, "not safe as a local path");
     assert_eq!(shell.read("escaped"), None);
     assert!(
         files.iter().all(|(name, bytes)| shell.read(Path::new("copy").join(name)).as_deref() == Some(bytes))

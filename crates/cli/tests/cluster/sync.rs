@@ -2,6 +2,7 @@
 
 mod databases;
 mod histories;
+mod large;
 mod last_copy;
 mod likeness;
 mod order;
@@ -63,7 +64,7 @@ fn a_change_at_the_destination_is_left_alone_in_either_direction() {
     // The source is now the newer of the two, and the colleague's work is still not its to replace.
     shell.script("echo mine again > d/paper; echo 2 > d/other");
     shell.fails("sync -n d keel://demo/d", 4, CHANGED);
-    shell.fails("sync ./d/ keel://demo/d/", 4, CHANGED);
+    shell.fails("sync --keep-going ./d/ keel://demo/d/", 4, CHANGED);
     assert_eq!(shell.run("cat keel://demo/d/paper keel://demo/d/other"), "colleague\n2\n");
 
     shell.script("keel sync keel://demo/d e; echo \"a day's work\" > e/paper");
@@ -119,7 +120,7 @@ fn a_file_that_a_program_has_open_to_write_is_neither_replaced_nor_deleted() {
     // The files are opened by a shell, since a descriptor of this process may live on in another test's child.
     let said = shell.script(
         "exec 3>>d/replaced 4>>d/deleted 5<d/read
-         keel sync --delete keel://demo/d d 3>&- 4>&- 2>&1 || echo exit $?
+         keel sync --keep-going --delete keel://demo/d d 3>&- 4>&- 2>&1 || echo exit $?
          echo late >&3; echo later >&4",
     );
     assert_eq!(shell.script("cat d/replaced d/deleted d/read || true"), "0\nlate\n0\nlater\n1\n");
@@ -154,7 +155,7 @@ fn an_upload_that_is_killed_meets_no_conflict_with_its_own_saves() {
     for turn in 0..4 {
         // The last file is sparse, and keeps the sync busy.
         shell.script("mkdir -p d; for n in $(seq 100); do echo 1 > d/$n; done; truncate -s 1T d/zeros");
-        let line = format!("sync d keel://demo/d{turn}");
+        let line = format!("sync --keep-going d keel://demo/d{turn}");
         let sync = Process(shell.command(&line).stdout(Stdio::null()).spawn().unwrap());
         let is_saved =
             || shell.command(&format!("stat keel://demo/d{turn}/1")).output().unwrap().status.success();
@@ -176,7 +177,7 @@ fn a_download_that_is_killed_meets_no_conflict_with_what_it_wrote() {
          echo 2 | tee d/changed d/edited d/new > d/deleted; keel cp -r d keel://demo/d; keel sync keel://demo/d here
          cp before $record; cat <&3 > notes; cp notes $record.sent
          echo 3 | tee d/changed d/edited > d/new; keel cp -r d keel://demo/d; keel rm keel://demo/d/deleted; echo mine > here/edited
-         keel sync --delete keel://demo/d here && exit 1; test $? = 4
+         keel sync --keep-going --delete keel://demo/d here && exit 1; test $? = 4
          test \"$(cat here/[a-z]* | xargs)\" = '3 mine 3'",
     );
 }
@@ -257,7 +258,7 @@ fn a_sync_that_is_killed_has_recorded_no_save_that_the_floors_lack() {
     // The pause may come too late to see the floors from before the save.
     let has_risen = |at| {
         _ = fs::remove_dir_all(&records);
-        let sync = paused_after_its_plan(&shell, &format!("d keel://demo/{at}"));
+        let sync = paused_after_its_plan(&shell, &format!("--keep-going d keel://demo/{at}"));
         let before = heights();
         sync.signal(Signal::CONT);
         eventually("the save is recorded", is_recorded);
@@ -428,19 +429,19 @@ fn a_file_can_become_a_folder_and_a_folder_a_file() {
          keel sync up keel://demo/s; keel sync keel://demo/s down; echo mine > down/edited
          rm -r up/*; mkdir up/file up/edited; echo 2 | tee up/file/a up/edited/a > up/folder",
     );
-    shell.fails("sync up keel://demo/s", 4, "the source has a file of that name");
+    shell.fails("sync --keep-going up keel://demo/s", 4, "the source has a file of that name");
     assert_eq!(shell.run("ls -r keel://demo/s"), "s/edited/a\ns/file/a\ns/folder/deep/a\n");
     shell.run("sync --delete up keel://demo/s");
     assert_eq!(shell.run("ls -r keel://demo/s"), "s/edited/a\ns/file/a\ns/folder\n");
 
-    shell.fails("sync --delete keel://demo/s down", 4, CHANGED);
+    shell.fails("sync --keep-going --delete keel://demo/s down", 4, CHANGED);
     assert_eq!(shell.script("cat down/edited down/file/a down/folder"), "mine\n2\n2\n");
     shell.script("keel sync --force keel://demo/s down; grep -r mine down/.keel-kept-*; diff -r -x '.keel-kept-*' up down");
 
     for path in ["s/file", "s/folder/a", "s/new"] {
         shell.save_by_any_name(path, "3\n");
     }
-    shell.fails("sync --delete keel://demo/s down", 4, "both a file and a folder");
+    shell.fails("sync --keep-going --delete keel://demo/s down", 4, "both a file and a folder");
     assert_eq!(shell.script("cat down/file/a down/folder down/new"), "2\n2\n3\n");
 }
 

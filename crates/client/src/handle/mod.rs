@@ -1,6 +1,7 @@
 //! The library's interface: a [`Client`] for the connections, and a [`User`] for each person who uses them.
 
 mod across;
+mod bundle;
 mod calls;
 mod catalog;
 mod citation;
@@ -63,6 +64,7 @@ use tokio::sync::Notify;
 use crate::Error;
 use crate::core::{Core, Done, Operation, Session, Windows};
 use crate::driver::{Driver, Unspread, lock};
+pub use bundle::Bundle;
 pub use calls::Applied;
 pub(crate) use catalog::Records;
 pub use closed::ClosedProject;
@@ -153,6 +155,8 @@ enum Mode {
     Earlier(ProjectId, At),
     /// Saves and deletes are staged in this publication.
     Staging(RequestId),
+    /// Or in this bundle.
+    Bundling { nonce: u64, folder_bytes: u16 },
 }
 
 impl Client {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use keel_proof::catalog::{Project, RINGS, Record};
 use keel_proof::{Found, Key, KeyRange, ProjectId, Query, RingId};
 
@@ -58,14 +58,24 @@ impl User {
     /// The projects in which this user has a right, by herself or through a group.
     pub async fn readable(&self, recency: Recency) -> Result<Readable, Error> {
         let mut leads = Leads::default();
-        let rings = self.founded_rings(recency).await?;
-        for more in join_all(rings.into_iter().map(|ring| self.leads_in(ring, recency))).await {
+        self.adopt_visitors_floors();
+        let mut known = BTreeSet::from_iter(self.client.directory().rings.keys().copied());
+        known.remove(&RingId::CATALOG);
+        let ask =
+            |rings: BTreeSet<RingId>| join_all(rings.into_iter().map(|ring| self.leads_in(ring, recency)));
+        // Without the catalog there is no list, so the rings are not waited for then.
+        let (founded, of_known) = tokio::try_join!(self.founded_rings(recency), ask(known.clone()).map(Ok))?;
+        for more in of_known.into_iter().chain(ask(&founded - &known).await) {
             leads.add(more);
         }
         let hasty = self.briefly();
         let mut checks = Vec::new();
         for project in self.projects_among(&leads, recency).await? {
             let user = if leads.is_silent_on(project.id) { &hasty } else { self };
+            // The ring's fresh word has raised her floor.
+            let has_spoken =
+                recency == Recency::Fresh && leads.stopped.is_empty() && !leads.is_silent_on(project.id);
+            let recency = if has_spoken { Recency::NEVER_BACKWARD } else { recency };
             checks.push(async move { (user.right(project.id, recency).await, project) });
         }
         let mut readable = Readable { stopped: leads.stopped, ..Readable::default() };
@@ -81,8 +91,7 @@ impl User {
     }
 
     async fn founded_rings(&self, recency: Recency) -> Result<BTreeSet<RingId>, Error> {
-        self.adopt_visitors_floors();
-        let mut rings = BTreeSet::from_iter(self.client.directory().rings.keys().copied());
+        let mut rings = BTreeSet::new();
         for record in self.records_under(RINGS.into(), recency).await?.all() {
             if let Record::Ring(plan) = record {
                 rings.insert(plan.ring);

@@ -76,6 +76,10 @@ impl User {
         self
     }
 
+    pub(super) fn keeps_pairs(&self) -> bool {
+        self.tree.as_ref().is_some_and(|tree| !tree.pairs.is_empty())
+    }
+
     pub(super) fn with_own_names(&self, key: &Key, op: Op) -> Op {
         let Some(tree) = self.tree.as_ref().filter(|_| op.makes_paths() && key.project != ProjectId::CATALOG)
         else {

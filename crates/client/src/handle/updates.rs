@@ -178,6 +178,9 @@ impl User {
             None => self.with_own_names(&key, op),
             Some(Mode::Earlier(..)) => return Err(Error::ReadOnly),
             Some(Mode::Staging(publication)) => super::publication::staged(*publication, op)?,
+            Some(Mode::Bundling { nonce, folder_bytes }) => {
+                self.with_own_names(&key, super::bundle::bundled(*nonce, *folder_bytes, op))
+            }
         };
         let nonce = self.client.0.next_nonce.fetch_add(1, Ordering::Relaxed);
         self.session.prepare(keel_net::now(), nonce, key, op, bytes)

@@ -150,7 +150,7 @@ impl Replica {
             self.time_proposed(ctx, request);
             return false;
         }
-        let class = self.class_to_forward(ctx, &pending.account, pending.weight);
+        let class = self.class_of(ctx, pending);
         let is_owed_room = self.is_owed_room(pending);
         match class {
             Class::Guaranteed => {
@@ -193,7 +193,7 @@ impl Replica {
         let is_due = self.pool.get(&request).is_some_and(|pending| {
             pending.forwarded.is_some()
                 && !pending.is_guaranteed()
-                && self.class_to_forward(ctx, &pending.account, pending.weight) == Class::Guaranteed
+                && self.class_of(ctx, pending) == Class::Guaranteed
         });
         if is_due && self.pbft.leader() != self.me && !self.is_proposed(&request) {
             self.promote(ctx, request);
@@ -205,6 +205,17 @@ impl Replica {
         self.send_to_leader(ctx, request);
         self.pool.mark_forwarded(ctx.instant(), &request);
         self.pacemaker.on_forwarded(ctx.instant(), request, Class::Guaranteed);
+    }
+
+    /// A guarantee must not put a request ahead of the one that it follows, or its whole run is refused (rule X6).
+    fn class_of(&self, ctx: &Ctx, pending: &Pending) -> Class {
+        if let keel_proof::Op::After(after) = pending.update.entry.signed.request.op.unprovided()
+            && self.pool.get(&after.earlier).is_some_and(|earlier| !earlier.is_guaranteed())
+            && !self.is_proposed(&after.earlier)
+        {
+            return Class::BestEffort;
+        }
+        self.class_to_forward(ctx, &pending.account, pending.weight)
     }
 
     /// Whether we can guarantee a request (rule L2). It must fit in our share whole, unless it is alone there.

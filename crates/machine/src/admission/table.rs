@@ -125,6 +125,9 @@ fn to_consensus(message: &ToConsensus) -> Row {
             Op::Call(_) | Op::Move(_) | Op::DeleteFiles(_) | Op::ClearName(_) => {
                 from(Client, CHUNK).causes(AN_OPERATION)
             }
+            Op::Publish(publish) if keel_proof::bundle::is_bundle(publish.publication) => {
+                from(Client, CHUNK).causes(AN_OPERATION)
+            }
             _ => from(Client, CHUNK).causes(AN_OPERATION).rationed(),
         },
         ToConsensus::Offer { .. }

@@ -41,10 +41,11 @@ impl Op {
         }
     }
 
-    /// The operation, without its guards, and without the request that it follows.
+    /// The operation, without its guards, and without the request that it follows or the bundle that it joins.
     pub fn unordered(&self) -> &Self {
         match self.unprovided() {
             Self::After(after) => &after.op,
+            Self::Bundled(bundled) => &bundled.op,
             op => op,
         }
     }

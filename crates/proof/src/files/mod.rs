@@ -2,6 +2,7 @@
 
 pub mod after;
 pub(crate) mod attested;
+pub mod bundle;
 pub mod call;
 pub mod citation;
 pub mod countersigned;

@@ -8,9 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::{GUARDS, PATH_BYTES};
 use crate::{Condition, Invalid, Key, Op, Request};
 
-/// The first bytes of an encoded [`Op::Save`], [`Op::Delete`], [`Op::Move`], [`Op::Publish`], [`Op::Extending`] and
-/// [`Op::After`].
-const CHANGES: [u8; 6] = [0, 1, 22, 45, 47, 54];
+/// The first bytes of an encoded [`Op::Save`], [`Op::Delete`], [`Op::Move`], [`Op::Publish`], [`Op::Extending`],
+/// [`Op::After`] and [`Op::Bundled`].
+const CHANGES: [u8; 7] = [0, 1, 22, 45, 47, 54, 65];
 
 /// A change of files, with what must be true for it to apply.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
@@ -171,8 +171,9 @@ mod tests {
             Op::Publish(Publish { publication: RequestId::default(), changes: 0, era: Era(0) }),
             save.clone().extending(CommonStart { old: content, indexes: Vec::new() }),
             save.clone().after(Some(RequestKey { expires: Time(1), id: RequestId::default() })),
+            Op::Bundled(crate::bundle::Bundled { nonce: 0, folder_bytes: 0, op: save.clone() }.into()),
         ];
-        assert_eq!(changes.map(decodes), [true; 6]);
+        assert_eq!(changes.map(decodes), [true; 7]);
         assert_eq!([save.with_names(Names::Tree), Op::BeginPublication].map(decodes), [false; 2]);
     }
 

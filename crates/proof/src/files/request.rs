@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::after::After;
 use crate::balance::Observation;
+use crate::bundle::Bundled;
 use crate::call::{Action, Call, Effect};
 use crate::catalog::{Fact, Invitation};
 use crate::content::Content;
@@ -227,6 +228,7 @@ pub enum Op {
     Grant(Box<GrantChange>),
     /// Deletes all of these files, or none (rule X11).
     DeleteFiles(Vec<Deletion>),
+    Bundled(Box<Bundled>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -436,6 +438,7 @@ impl Op {
             | Self::KeepName(..)
             | Self::VouchForLoss(..) => Ruleset::THIRD..=Ruleset::NEWEST,
             Self::After(_) | Self::Recover { .. } => Ruleset::FOURTH..=Ruleset::NEWEST,
+            Self::Bundled(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             Self::Provided(_) | Self::ClearName(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             Self::ConfirmMembers { .. } | Self::ConfirmPlainProjects(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             Self::AddDevice(_) | Self::EndDevice(_) | Self::EndPerson(_) | Self::Grant(_) => {

@@ -12,7 +12,7 @@ type Lookup<T> = Result<T, MissingNode>;
 pub struct StagedChange {
     pub key: Key,
     pub latest: Option<Version>,
-    /// Its number only gives the era in which it was staged.
+    /// Outside a bundle, its number only gives the era in which it was staged.
     pub staged: Version,
 }
 
@@ -71,6 +71,21 @@ impl Changes {
             changes.push(StagedChange { key, latest, staged: entry.decode()? });
             item = cursor.next(&mut reader)?;
         }
+        Ok(changes)
+    }
+
+    /// As [`Self::staged_changes`], with all that this batch has staged and written so far.
+    pub fn bundled_changes(&self, project: ProjectId, bundle: &Publication) -> Lookup<Vec<StagedChange>> {
+        let (staged_part, first) = (section(project, Part::Staged), staged_key(bundle, &[]));
+        let mut past = staged_key(bundle, schema::PAST_ALL);
+        let mut changes = Vec::with_capacity(bundle.changes as usize);
+        while let Some((place, staged)) = self.map.last_entry_in_range(&staged_part, &first, &past)? {
+            let name = String::from_utf8_lossy(&place[first.len()..]);
+            let key = Key::new(project, [&bundle.folder, &*name].concat());
+            changes.push(StagedChange { latest: self.latest(&key)?, key, staged });
+            past = place;
+        }
+        changes.reverse();
         Ok(changes)
     }
 

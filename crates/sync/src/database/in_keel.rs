@@ -41,6 +41,9 @@ pub async fn save_together<Noted: Future<Output = Result<(), Error>>>(
     if let [Part { condition, save: Some(only), .. }] = parts {
         return Ok(Vec::from_iter(only.save(user, *condition, turn, note).await?));
     }
+    if let Some(stager) = turn.stager() {
+        return try_join_all(parts.iter().map(|part| part.add_to_bundle(user, stager, turn))).await;
+    }
     turn.come().await?;
     for _ in 0..TRIES {
         let publication = match user.begin_publication(&database.key()).await {
@@ -115,6 +118,15 @@ async fn publish<Noted: Future<Output = Result<(), Error>>>(
 }
 
 impl Part {
+    async fn add_to_bundle(&self, user: &User, stager: &User, turn: &Turn) -> Result<Saved> {
+        let Some(ready) = &self.save else {
+            let deleted = stager.delete(&self.to.key(), self.condition).await;
+            return Ok(Saved::of(deleted.map_err(Error::without_ticket)?)?);
+        };
+        let saved = ready.save(user, self.condition, turn, |_| async { Ok(()) }).await?;
+        Ok(saved.expect("only a folder may need no version"))
+    }
+
     /// Returns the number of the version that it will replace.
     async fn stage(&self, user: &User, stager: &User, turn: &Turn) -> Result<VersionNumber> {
         let number = self.require_condition(user).await?;

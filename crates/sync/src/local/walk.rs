@@ -6,7 +6,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
 use keel_client::{Draft, Error, Kind, Profile};
@@ -47,6 +47,10 @@ pub(crate) enum Purpose {
     /// Those are listed like any other file.
     Comparing,
 }
+
+/// How many threads share a [survey](Listing::survey) at most, and how many folders are found before they begin.
+const SURVEYORS: usize = 8;
+const SHARES: usize = 256;
 
 static WHOLE: LazyLock<Scope> = LazyLock::new(Scope::whole);
 
@@ -140,7 +144,82 @@ impl Listing {
     }
 }
 
+impl Listing {
+    /// As [`Self::of_local`], but it keeps no entry. Several threads show each to `look`, with its [disk](super::Disks::of).
+    /// It gives up once `look` returns false.
+    pub(crate) fn survey(
+        path: &LocalPath,
+        in_keel: &Address,
+        excludes: &Excludes,
+        follows_links: bool,
+        look: &(dyn Fn(&str, &Entry, Option<u64>) -> bool + Sync),
+    ) -> Result<Option<Self>> {
+        let mut first = Walk::begin(path, in_keel, excludes, follows_links, Purpose::Copying, &WHOLE, None)?;
+        while first.show(look) && (1..SHARES).contains(&first.folders.len()) {
+            // The shallowest goes first.
+            first.folders.rotate_left(1);
+            first.list_next();
+        }
+        if !first.listing.entries.is_empty() {
+            return Ok(None);
+        }
+        let Walk { mut listing, folders, top, user, spares_secrets, .. } = first;
+        let shares = Mutex::new(folders);
+        let survey = || {
+            let mut walk = Walk {
+                listing: Self { disks: listing.disks.clone(), ..Self::default() },
+                folders: Vec::new(),
+                top: top.clone(),
+                user,
+                in_keel,
+                excludes,
+                follows_links,
+                purpose: Purpose::Copying,
+                spares_secrets,
+                scope: &WHOLE,
+                on_folder: None,
+            };
+            loop {
+                let Some(share) = shares.lock().unwrap_or_else(PoisonError::into_inner).pop() else {
+                    return Some(walk.listing);
+                };
+                walk.folders.push(share);
+                while walk.list_next() {
+                    if !walk.show(look) {
+                        return None;
+                    }
+                }
+            }
+        };
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(SURVEYORS);
+        let found = std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..threads).map(|_| scope.spawn(survey)));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join().ok().flatten()))
+        });
+        for part in found {
+            let Some(part) = part else { return Ok(None) };
+            listing.excluded.extend(&part.excluded);
+            listing.unstorable.extend(part.unstorable);
+            listing.outward_links.extend(part.outward_links);
+            listing.drafts.extend(part.drafts);
+            listing.asides.extend(part.asides);
+        }
+        listing.outward_links.sort_by_cached_key(|link| link.path.to_path());
+        Ok(Some(listing))
+    }
+}
+
 impl<'a> Walk<'a> {
+    /// Takes out the entries so far, unless `look` refuses one.
+    fn show(&mut self, look: &dyn Fn(&str, &Entry, Option<u64>) -> bool) -> bool {
+        let Listing { entries, disks, .. } = &mut self.listing;
+        let goes_on = entries.iter().all(|(name, entry)| look(name, entry, disks.of(name)));
+        if goes_on {
+            entries.clear();
+        }
+        goes_on
+    }
+
     /// Lists the top.
     fn begin(
         path: &LocalPath,

@@ -6,6 +6,7 @@
 //! ⚠ Whatever a sync replaces or deletes still exists afterwards, as a version in Keel or among the
 //! [kept](crate::Kept) files, unless [`Options::discard`] gives it up. That rests on no guess at what the user meant.
 
+mod adding;
 mod apply;
 mod doubt;
 mod judge;
@@ -13,6 +14,8 @@ mod logs;
 mod places;
 mod plan;
 pub(crate) mod record;
+mod shortcut;
+mod survey;
 mod watch;
 
 use std::cell::RefCell;
@@ -26,6 +29,7 @@ use apply::Applier;
 use judge::Action;
 pub use plan::{Change, Plan};
 use record::Record;
+use shortcut::Trail;
 pub use watch::{Round, Watch};
 
 /// How often the record is written. A sync that is killed forgets at most the copies of one such period.
@@ -47,6 +51,8 @@ pub struct Options {
     pub yes: bool,
     /// Replace or delete even what then exists nowhere.
     pub discard: bool,
+    /// Save each file as soon as it can be, and go on past those that cannot be copied.
+    pub keep_going: bool,
     /// Read every local file, whatever its stamp says.
     pub checksum: bool,
     /// Copy what the links that lead out of a local source lead to.
@@ -69,6 +75,11 @@ pub struct Pair<'a> {
     record: RefCell<Record>,
     /// Whether a [`Watch`] has it, so that its files may be growing.
     is_watched: bool,
+    /// Whether the destination cannot be read. See `adding`.
+    may_only_add: bool,
+    /// That of the latest plan, and how many files it found the same without listing them.
+    trail: Option<Trail>,
+    unlisted_files: usize,
 }
 
 /// What a sync did.
@@ -111,12 +122,25 @@ impl<'a> Pair<'a> {
             (Side::Local(top), _) | (_, Side::Local(top)) => Some(LocalPath::anchored(top)?),
             _ => None,
         };
-        Ok(Self { session, source, destination, top, options, record, is_watched: false })
+        Ok(Self {
+            session,
+            source,
+            destination,
+            top,
+            options,
+            record,
+            is_watched: false,
+            may_only_add: false,
+            trail: None,
+            unlisted_files: 0,
+        })
     }
 
     /// Carries out the latest plan, unless it has a doubt. `on_job` is called as each of [`Plan::sizes`] ends.
     pub async fn apply(&mut self, mut plan: Plan, on_job: impl Fn()) -> Report {
         let (mut report, mut errors) = (Report::default(), std::mem::take(&mut plan.errors));
+        let has_saved = !plan.is_idle && self.destination.remote().is_some();
+        self.record.get_mut().remove_bookmark();
         if plan.doubt.is_none()
             && let Err(error) = self.carry_out(plan, &on_job, &mut report).await
         {
@@ -127,6 +151,9 @@ impl<'a> Pair<'a> {
             report.errors.push(anyhow::Error::new(Conflict::WrittenLate).context(path.to_string()));
         }
         report.errors.append(&mut errors);
+        if let Some(trail) = self.trail.take().filter(|_| report.errors.is_empty()) {
+            self.leave_bookmark(trail, has_saved).await;
+        }
         report
     }
 
@@ -156,6 +183,7 @@ impl<'a> Pair<'a> {
             line: RefCell::default(),
             syncing: Default::default(),
             is_unconditional: plan.is_unconditional,
+            has_name_taken: false.into(),
         };
         let keep_flushing = async {
             loop {

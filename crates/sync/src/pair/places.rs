@@ -14,18 +14,15 @@ use crate::order::{Commit, Finish, Moment, Place, sequence};
 impl Pair<'_> {
     /// For all but a watch's uploads, whose notices tell more. `updates` are in the order of their names.
     pub(super) async fn give_places(&self, updates: &mut [Update]) -> Result<()> {
+        let is_upload = self.destination.remote().is_some();
+        if is_upload && self.options.keep_going {
+            return Ok(());
+        }
         let moments = stream::iter(updates.iter()).map(|update| self.moment_of(update));
         let moments = moments.buffered(AT_ONCE).try_collect().await?;
         let order = order_of(updates, moments);
-        let count = order.len();
         put_in_line(updates, order);
-        if self.destination.remote().is_some() {
-            for update in updates.iter_mut().filter(|_| !self.is_watched) {
-                let Place::InLine(at) = update.place else { continue };
-                let file = update.database.as_ref().map_or(&update.source, |database| &database.source);
-                update.place =
-                    update.place.in_plain_upload(count - 1 - at, file.attributes().kind, file.size());
-            }
+        if is_upload {
             return Ok(());
         }
         // The drafts in a folder need it at once.

@@ -1,5 +1,6 @@
 //! What a sync has to do: both sides are listed, and each name is judged.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -12,12 +13,13 @@ use super::doubt::{doubt, is_dated_back};
 use super::judge::{Action, Judge};
 use super::logs::{Databases, OldLogs};
 use super::record::Record;
+use super::shortcut::Trail;
 use super::{Options, Pair, Side};
 use crate::listing::{folders_above, split};
 use crate::local::Disks;
 use crate::order::Place;
 use crate::scope::{Scope, Subtrees};
-use crate::{Conflict, Doubt, Entry, Exclusions, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
+use crate::{Conflict, Doubt, Entry, Exclusions, Listing, LocalPath, OutwardLink, Unstorable, Waits};
 
 pub const AT_ONCE: usize = 64;
 
@@ -36,8 +38,10 @@ pub struct Plan {
     pub(super) forgotten: Vec<String>,
     /// The files that a killed download had moved aside, which are now kept.
     pub(super) asides: Vec<LocalPath>,
-    /// A watch's files that are left alone, though the destination has never had their bytes.
-    pub(super) missing: Vec<Update>,
+    /// Whether a file is left alone, though the destination has never had its bytes.
+    pub(super) lacks_a_file: bool,
+    /// How many files are the same on both sides, besides those among the updates.
+    pub(super) unlisted_files: usize,
     /// The file systems of the local side.
     pub(super) disks: Disks,
     /// Whether a change in Keel applies even to a version that is saved after the listing.
@@ -96,9 +100,34 @@ pub struct Removal {
 impl Pair<'_> {
     /// Lists both sides, and decides on each name. It changes neither side.
     pub async fn plan(&mut self) -> Result<Plan> {
-        let (source, destination) = tokio::join!(self.list(&self.source), self.list(&self.destination));
+        let mut plan = match Box::pin(self.plan_by_shortcut()).await? {
+            Some(plan) => plan,
+            None => self.plan_whole().await?,
+        };
+        let holds_any = plan.changes().next().is_some();
+        if plan.lacks_a_file && holds_any && plan.doubt.is_none() {
+            plan.hold_all();
+            plan.errors.push(Waits.into());
+        }
+        Ok(plan)
+    }
+
+    async fn plan_whole(&mut self) -> Result<Plan> {
+        self.record.get_mut().read_all()?;
+        self.unlisted_files = 0;
+        let trail = RefCell::new(self.begin_trail().await?);
+        let (source, destination) =
+            tokio::join!(self.list(&self.source, &trail), self.list(&self.destination, &trail));
         // A source that is missing is an error, never a reason to delete everything.
-        let (mut source, destination) = (source?, if_found(destination)?);
+        let mut source = source?;
+        let destination = match if_found(destination) {
+            Err(error) if self.may_add_in_spite_of(&error).await => {
+                self.may_only_add = true;
+                return self.plan_to_add(source, &[]).await;
+            }
+            destination => destination?,
+        };
+        self.trail = trail.into_inner();
         self.look_again(&mut source, destination.as_ref())?;
         self.plan_of(source, destination, &Scope::whole(), &[]).await
     }
@@ -112,8 +141,11 @@ impl Pair<'_> {
         scope: &Scope,
         unready: &[String],
     ) -> Result<Plan> {
+        if self.may_only_add {
+            return self.plan_to_add(source, unready).await;
+        }
         let (options, record) = (&self.options, &*self.record.borrow());
-        let mut plan = Plan::default();
+        let mut plan = Plan { unlisted_files: self.unlisted_files, ..Plan::default() };
         let respelt = match (&self.top, &self.source, &mut destination) {
             (Some(top), Side::Local(_), Some(in_keel)) => source.respell(top, in_keel),
             (Some(top), Side::Keel(_), Some(local)) => local.respell(top, &source),
@@ -145,7 +177,9 @@ impl Pair<'_> {
         }
         plan.take_findings(&mut source, &mut destination, judge.source.is_none());
         leave_top_alone(&self.destination, &mut source, &mut destination);
-        let changed = if self.is_watched { changed_files(&source, record) } else { Vec::new() };
+        let changed = if options.keep_going { Vec::new() } else { changed_files(&source, record) };
+        plan.lacks_a_file =
+            !options.keep_going && source.unstorable.iter().any(Unstorable::holds_others_back);
         if let Some(top) = self.top.as_ref().filter(|_| judge.destination.is_none()) {
             plan.errors.extend(source.fit_to_disk());
             plan.errors.extend(top.refuse_twins(&mut source.entries));
@@ -154,9 +188,15 @@ impl Pair<'_> {
         let is_copied = |(name, entry): &(&String, &Entry)| !entry.is_folder() && record.get(name).is_some();
         let listed = destination.entries.iter().filter(is_copied).count();
         let is_file = |name: &&String| !name.is_empty() && !name.ends_with('/');
-        let files = || if scope.is_whole() { listed } else { record.names().filter(is_file).count() };
+        let files = || {
+            if scope.is_whole() {
+                listed
+            } else {
+                record.names().filter(is_file).count() + self.unlisted_files
+            }
+        };
         plan.compare(&judge, source, destination).await;
-        plan.note_missing(changed, &judge).await;
+        plan.lacks_a_file = plan.lacks_a_file || plan.lacks_any(changed, &judge).await;
         plan.is_idle = plan.finds_nothing_to_do(record);
         plan.is_unconditional = options.force && !plan.is_idle && judge.may_replace_in_keel().await?;
         if !options.yes && !options.force {
@@ -176,10 +216,14 @@ impl Pair<'_> {
         }
     }
 
-    async fn list(&self, side: &Side) -> Result<Listing> {
+    async fn list(&self, side: &Side, trail: &RefCell<Option<Trail>>) -> Result<Listing> {
         let Options { excludes, follow_links, .. } = &self.options;
         match (side, &self.top, self.source.remote().or(self.destination.remote())) {
-            (Side::Keel(folder), ..) => Listing::of_keel(self.session, folder, excludes).await,
+            (Side::Keel(folder), ..) => {
+                let files = self.session.files_in(folder).await?;
+                trail.borrow_mut().iter_mut().for_each(|trail| trail.note_listed(&files));
+                Ok(Listing::of_stored(files, folder, excludes))
+            }
             (_, Some(top), Some(in_keel)) => Listing::of_local(
                 top,
                 &in_keel.address,
@@ -223,6 +267,7 @@ impl Plan {
     /// How many files are the same on both sides.
     pub fn unchanged(&self) -> usize {
         self.updates.iter().filter(|update| !update.is_change() && !update.source.is_folder()).count()
+            + self.unlisted_files
     }
 
     /// Takes what the listings found besides their entries.
@@ -276,20 +321,25 @@ impl Plan {
         }
     }
 
-    async fn note_missing(&mut self, changed: Vec<(String, Entry)>, judge: &Judge<'_>) {
-        let Some(top) = judge.source.or(judge.destination) else { return };
+    async fn lacks_any(&self, changed: Vec<(String, Option<Box<Entry>>)>, judge: &Judge<'_>) -> bool {
+        let Some(top) = judge.source.or(judge.destination) else { return false };
         for (name, file) in changed {
             if self.updates.binary_search_by(|update| update.name.cmp(&name)).is_ok() {
                 continue;
             }
             // Its stamp may have been too recent to record.
-            if let Some(last) = judge.record.get(&name)
-                && file.still_holds(&last.source, judge.user, &top.join(&name).key()).await.unwrap_or(false)
-            {
-                continue;
+            let Some((last, file)) = judge.record.get(&name).zip(file) else { return true };
+            if !file.still_holds(&last.source, judge.user, &top.join(&name).key()).await.unwrap_or(false) {
+                return true;
             }
-            self.missing.push(Update::copy_of(name, file));
         }
+        false
+    }
+
+    /// Takes every change out of the plan.
+    pub(super) fn hold_all(&mut self) {
+        self.hold_deletes();
+        self.updates.retain(|update| !update.is_change());
     }
 
     fn finds_nothing_to_do(&self, record: &Record) -> bool {
@@ -446,7 +496,7 @@ impl Plan {
 }
 
 impl Update {
-    fn copy_of(name: String, source: Entry) -> Self {
+    pub fn copy_of(name: String, source: Entry) -> Self {
         Self {
             name,
             attributes: source.attributes(),
@@ -478,24 +528,14 @@ impl Update {
     }
 }
 
-/// The files that may have changed since the last sync, with those that cannot be stored. A folder that cannot be stored
-/// counts as a file, if it is seen to hold any.
-fn changed_files(source: &Listing, record: &Record) -> Vec<(String, Entry)> {
-    let is_changed = |(name, entry): &(&String, &Entry)| {
-        entry.attributes().kind == Kind::File
-            && record.get(name).is_none_or(|it| !entry.looks_like(&it.source))
-    };
-    let changed = source.entries.iter().filter(is_changed).map(|(name, entry)| (name.clone(), entry.clone()));
-    let unstorable = source.unstorable.iter().filter_map(|Unstorable { name, path, .. }| {
-        let entry = LocalEntry::at(path).ok()??;
-        let has_bytes = match entry.attributes.kind {
-            Kind::File => true,
-            Kind::Link => false,
-            Kind::Folder => path.to_path().read_dir().is_ok_and(|mut items| items.next().is_some()),
-        };
-        if has_bytes { Some((name.clone(), Entry::Local(entry))) } else { None }
-    });
-    Vec::from_iter(changed.chain(unstorable))
+/// The files that may have changed since the last sync. Each that the record knows comes with its entry.
+fn changed_files(source: &Listing, record: &Record) -> Vec<(String, Option<Box<Entry>>)> {
+    let files = source.entries.iter().filter(|(_, entry)| entry.attributes().kind == Kind::File);
+    Vec::from_iter(files.filter_map(|(name, entry)| match record.get(name) {
+        None => Some((name.clone(), None)),
+        Some(last) if entry.looks_like(&last.source) => None,
+        Some(_) => Some((name.clone(), Some(Box::new(entry.clone())))),
+    }))
 }
 
 /// `None` if the folder is missing.

@@ -156,6 +156,11 @@ fn requests(pins: &mut Pins) {
             link: Some(grant::Link { bytes_left: 9 }),
         })),
         Op::DeleteFiles(vec![Deletion { path: "path".into(), version: VersionNumber(3) }]),
+        Op::Bundled(Box::new(keel_proof::bundle::Bundled {
+            nonce: 1,
+            folder_bytes: 2,
+            op: Op::Delete { condition: Condition::Absent },
+        })),
     ]);
     pins.variants([Guard::Path("path".into(), Condition::Absent), Guard::NothingBelow("path".into())]);
     pins.variants([Names::Any, Names::Tree, Names::Cleared(Stamp(1))]);

@@ -63,6 +63,9 @@ pub struct Args {
     /// Read every local file, even if the file system says that it has not changed.
     #[arg(short, long)]
     checksum: bool,
+    /// Go on past a file that cannot be copied, and save each as soon as it can be. A marker may then arrive without its output.
+    #[arg(short, long, conflicts_with = "watch")]
+    keep_going: bool,
     /// Go on until stopped, and carry over each change at the source.
     #[arg(short, long, conflicts_with = "dry_run")]
     watch: bool,
@@ -127,6 +130,7 @@ impl Args {
             force: self.force,
             yes: self.consent.yes,
             discard: self.discard,
+            keep_going: self.keep_going,
             checksum: self.checksum,
             follow_links: self.picking.follow_links,
             trust_links: self.trust_links,

@@ -42,8 +42,8 @@ fn names_that_the_disk_takes_for_one_are_named_and_not_copied() {
          for name in SOD1.fa run/y; do keel cp b keel://demo/g/$name; done
          for command in 'cp -r' sync 'sync --delete --force --discard'; do
            for top in new old; do
-             exits 1 'SOD1.fa and Sod1.fa' keel $command keel://demo/g disk/$top
-             exits 1 'Run and run' keel $command keel://demo/g disk/$top
+             exits 1 'SOD1.fa and Sod1.fa' keel $command --keep-going keel://demo/g disk/$top
+             exits 1 'Run and run' keel $command --keep-going keel://demo/g disk/$top
            done
            test \"$(ls -A disk/new)\" = other; cmp a disk/old/Sod1.fa; cmp a disk/old/Run/x; rm -r disk/new
          done

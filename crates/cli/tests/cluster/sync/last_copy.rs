@@ -120,7 +120,7 @@ fn neither_equal_bytes_nor_a_later_version_hide_a_dropped_save() {
 
     for name in edited.iter().chain(&["closed"]) {
         let why = format!("{name}: left alone, because Keel has lost");
-        fails(&mut una(&cluster, "sync --delete --yes keel://p/w work"), 4, &why);
+        fails(&mut una(&cluster, "sync --keep-going --delete --yes keel://p/w work"), 4, &why);
     }
     let read = |name| fs::read_to_string(work.join(name)).unwrap();
     assert_eq!(edited.map(read), ["work"; 3]);
@@ -156,6 +156,7 @@ fn nothing_in_keel_is_replaced_or_deleted_unless_the_project_keeps_it_for_a_week
         ));
         for sync in ["sync", "sync --delete --yes", "sync --delete --force"] {
             shell.fails(&format!("{sync} d {to}"), 4, NO_HISTORY);
+            shell.fails(&format!("{sync} --keep-going d {to}"), 4, NO_HISTORY);
             assert_eq!(
                 shell.run(&format!("cat {to}/edited {to}/deleted {to}/kind {to}/new")),
                 "work\nwork\nwork\nnew\n"

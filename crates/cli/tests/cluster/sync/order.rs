@@ -263,10 +263,87 @@ fn a_watch_lets_nothing_pass_a_file_whose_name_cannot_be_stored() {
         "mkdir a; echo 1 > a/earlier; sleep 0.1; echo rows > a/$(printf 'out\\377'); sleep 0.1; touch a/done",
     );
     let _up = watch(&shell, "up", "a keel://demo/d");
-    says(&shell, "up", "later changes are held back");
-    assert_eq!(shell.run("ls keel://demo/d"), "d/earlier\n");
+    says(&shell, "up", "other changes are held back");
+    assert_eq!(shell.run("ls keel://demo"), "hello.txt\n");
     shell.script("mv a/out* a/out");
-    eventually("all has arrived", || shell.run("ls keel://demo/d") == "d/done\nd/earlier\nd/out\n");
+    eventually("the sign is saved", || in_keel(&shell, "d/done").is_some());
+    assert_eq!(shell.run("ls keel://demo/d"), "d/done\nd/earlier\nd/out\n");
+}
+
+/// The request that made each file's latest version.
+fn requests(shell: &Shell, folder: &str, names: &[&str]) -> Vec<String> {
+    let request_of = |name: &&str| {
+        let json = shell.run(&format!("--json stat keel://demo/{folder}/{name}"));
+        serde_json::from_str::<serde_json::Value>(&json).unwrap()["request"].as_str().unwrap().to_owned()
+    };
+    Vec::from_iter(names.iter().map(request_of))
+}
+
+/// Nothing on the disk tells which of these came first.
+#[test]
+fn all_that_one_pass_saves_appears_at_once() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/out", noise(1, 3));
+    shell.script("cd a; echo out > done; seq 20 | split -l 1; sleep 0.1; chmod a-w out; ln -s out link");
+    shell.script("keel sync a keel://demo/synced; keel cp -r a keel://demo/copied");
+    shell.run("cp -r keel://demo/copied keel://demo/again");
+    let up = watch(&shell, "up", "a keel://demo/watched");
+    for folder in ["synced", "copied", "again", "watched"] {
+        let made_by = requests(&shell, folder, &["out", "done", "xaa", "link"]);
+        assert!(made_by.iter().all(|it| *it == made_by[0]), "{folder}: {made_by:?}");
+    }
+
+    // The output is added to after its marker.
+    up.signal(Signal::STOP);
+    shell.script("cd a; echo rows > log; sleep 0.1; touch finished; sleep 0.1; echo more >> log");
+    up.signal(Signal::CONT);
+    eventually("the sign is saved", || in_keel(&shell, "watched/finished").is_some());
+    let made_by = requests(&shell, "watched", &["log", "finished"]);
+    assert_eq!(made_by[0], made_by[1]);
+}
+
+#[test]
+fn a_watch_sends_an_output_whose_close_it_has_not_heard_of() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("a/first", "");
+    let _up = watch(&shell, "up", "a keel://demo/d");
+    let mut out = File::create(shell.path("a/out")).unwrap();
+    out.write_all(b"rows").unwrap();
+    let _of_a_child = out.try_clone().unwrap();
+    drop(out);
+    shell.write("a/done", "");
+    eventually("the sign is saved", || in_keel(&shell, "d/done").is_some());
+    assert_eq!(shell.run("cat keel://demo/d/out"), "rows");
+}
+
+#[test]
+fn a_file_that_cannot_be_copied_holds_back_its_pass() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let fails = |command: &str, code| {
+        let output = shell.command(command).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(code) && said.contains("are held back"), "{command}: {said}");
+    };
+    shell.script(
+        "mkdir a b; touch a/done; sleep 0.1; echo mine > a/out; echo theirs | keel cp - keel://demo/d/out",
+    );
+    fails("sync a keel://demo/d", 4);
+    assert_eq!(shell.run("ls keel://demo/d"), "d/out\n");
+    shell.script("! keel sync --keep-going a keel://demo/d; echo hers > b/out");
+    assert_eq!(shell.run("ls keel://demo/d"), "d/done\nd/out\n");
+    fails("sync keel://demo/d b", 4);
+    assert!(!shell.path("b/done").exists());
+
+    // Only the ring knows of this obstacle.
+    shell.script("echo theirs | keel cp - keel://demo/e/out/x");
+    assert!(!shell.command("cp -r a keel://demo/e").output().unwrap().status.success());
+    assert_eq!(shell.run("ls -r keel://demo/e"), "e/out/x\n");
+    shell.script("echo rows > a/$(printf 'bad\\377')");
+    fails("cp -r a keel://demo/f", 1);
+    assert_eq!(shell.run("ls keel://demo"), "d/\ne/\nhello.txt\n");
 }
 
 /// Starts a watch that downloads, and looks for `out` as soon as `done` is there.

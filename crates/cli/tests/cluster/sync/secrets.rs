@@ -88,7 +88,7 @@ fn a_bare_key_is_not_uploaded_under_another_name_and_a_hash_is() {
         "mkdir k; keel admin invite bob --yes; KEEL_HOME=bob keel login bob.invite; cp bob/user.key k/bob.key
          cp $KEEL_HOME/user.key k/user.key.bak; sha256sum k/bob.key | cut -c -64 > k/hash",
     );
-    shell.fails("sync k keel://demo/k", 1, "holds a secret key");
+    shell.fails("sync --keep-going k keel://demo/k", 1, "holds a secret key");
     assert_eq!(shell.run("ls -r keel://demo/k"), "k/hash\n");
 }
 

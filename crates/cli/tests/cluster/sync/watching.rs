@@ -136,7 +136,7 @@ fn a_conflict_holds_back_later_files_and_a_doubt_only_its_own() {
     shell.script("echo colleague | keel cp - keel://demo/d/paper; echo mine, and longer > a/paper");
     says(&shell, "up", CHANGED);
     shell.write("a/done", "");
-    says(&shell, "up", "later changes are held back");
+    says(&shell, "up", "other changes are held back");
     let rounds = || text(&shell, "up.out").matches("lag_seconds").count();
     let before = rounds();
     eventually("it has tried again", || rounds() >= before + 2);
@@ -162,7 +162,7 @@ fn a_download_keeps_local_work_and_stays_in_its_folder() {
     says(&shell, "forced", "not safe as a local path");
     shell.script("keel rm keel://demo/d/../outside; echo | keel cp - keel://demo/d/last");
     eventually("the last file has come", || shell.read("c/last").is_some());
-    says(&shell, "down", "later changes are held back");
+    says(&shell, "down", "other changes are held back");
     assert_eq!([text(&shell, "b/paper"), text(&shell, "outside")], ["work\n", "safe\n"]);
     assert_eq!(shell.read("b/last"), None);
     shell.script("mv b/paper work");
@@ -177,6 +177,7 @@ fn a_save_of_a_growing_file_that_the_record_missed_is_no_conflict_but_a_cut_is()
     shell.script("mkdir a; printf 12 | tee a/log > a/cut; keel sync a keel://demo/d");
     shell.script("printf 123 | keel cp - keel://demo/d/log; printf 1 | keel cp - keel://demo/d/cut");
     shell.script("printf 34 >> a/log; sleep 0.1; printf 34 >> a/cut");
+    assert_eq!(stop(watch(&shell, "up", "--exclude cut a keel://demo/d")), Some(0));
     let _up = watch(&shell, "up", "a keel://demo/d");
     says(&shell, "up", &format!("cut: {CHANGED}"));
     assert_eq!(shell.run("cat keel://demo/d/log keel://demo/d/cut"), "12341");
@@ -263,9 +264,9 @@ fn a_stop_sends_what_no_notice_told_of_and_exits_as_a_sync_would() {
     let shell = Shell::new(&cluster);
     shell.script("mkdir a; echo 1 | tee a/paper > a/log; ln a/log elsewhere");
     let up = watch(&shell, "up", "--every 0.2 a keel://demo/d");
-    shell.script("echo colleague | keel cp - keel://demo/d/paper; echo mine > a/paper; echo 2 >> elsewhere");
-    says(&shell, "up", CHANGED);
+    shell.script("echo colleague | keel cp - keel://demo/d/paper; echo 2 >> elsewhere");
     assert_eq!((stop(up), shell.run("cat keel://demo/d/log")), (Some(4), "1\n2\n".into()));
+    says(&shell, "up", CHANGED);
 }
 
 #[test]

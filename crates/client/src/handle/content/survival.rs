@@ -11,6 +11,16 @@ impl Client {
     pub fn era_at(&self, key: &Key) -> Result<Era, Error> {
         Ok(self.committee(self.ring_of(key)?).era)
     }
+
+    /// The same for each ring that has paths with this prefix.
+    pub fn eras_below(&self, prefix: &Key) -> Result<Vec<Era>, Error> {
+        let (mut eras, mut next) = (Vec::new(), Some(prefix.clone()));
+        while let Some(key) = next {
+            eras.push(self.era_at(&key)?);
+            next = self.next_ring(&key)?.filter(|next| next.path.starts_with(&prefix.path));
+        }
+        Ok(eras)
+    }
 }
 
 /// How many answers may fail to bring a ring's earlier epochs.

@@ -3,11 +3,12 @@
 use anyhow::{Context, Result};
 use keel_client::Kind;
 
-use super::Applier;
+use super::{Applier, Note};
 use crate::database::{LocalPart, Part, save_together, write_together};
 use crate::pair::judge::Action;
 use crate::pair::plan::{Removal, Update, Whole};
 use crate::pair::record::{Agreed, fetch_of};
+use crate::pass::Changes;
 use crate::turns::Turn;
 use crate::{Copied, Done, LocalChange, Remote};
 
@@ -16,23 +17,23 @@ impl Applier<'_> {
     pub(super) async fn copy_database(
         &self,
         database: &Whole,
-        mut copies: Vec<Update>,
+        copies: &[Update],
         turn: &Turn,
-    ) -> Result<Vec<Done>> {
-        let old_logs = std::mem::take(&mut copies[0].logs);
-        let (copied, mut done) = match self.pair.destination.remote() {
+    ) -> Result<Changes<Note>> {
+        let old_logs = &copies[0].logs;
+        let (copied, deleted) = match self.pair.destination.remote() {
             Some(top) => {
-                let saved = self.save_database(top, database, &copies, &old_logs, turn).await;
+                let saved = self.save_database(top, database, copies, old_logs, turn).await;
                 saved.with_context(|| top.join(&database.name).address.to_string())?
             }
-            None => self.write_database(database, &copies, &old_logs, turn).await?,
+            None => self.write_database(database, copies, old_logs, turn).await?,
         };
-        old_logs.iter().for_each(|log| self.note(&log.name, None));
-        for (copy, Copied { done: line, source, destination }) in copies.iter().zip(copied) {
-            self.note(&copy.name, Some(Agreed { source, destination }));
-            done.push(line);
+        let deleted = deleted.into_iter().zip(old_logs);
+        let mut changes = Vec::from_iter(deleted.map(|(done, log)| (done, Some((log.name.clone(), None)))));
+        for (copy, Copied { done, source, destination }) in copies.iter().zip(copied) {
+            changes.push((done, Some((copy.name.clone(), Some(Agreed { source, destination })))));
         }
-        Ok(done)
+        Ok(changes)
     }
 
     async fn save_database(
@@ -56,12 +57,8 @@ impl Applier<'_> {
                 save: None,
             });
         }
-        let note = |request| async move {
-            for name in copies.iter().map(|it| &it.name).chain(old_logs.iter().map(|it| &it.name)) {
-                self.note_sent(name, request).await?;
-            }
-            Ok(())
-        };
+        let names = copies.iter().map(|it| &*it.name).chain(old_logs.iter().map(|it| &*it.name));
+        let note = |request| self.note_all_sent(names.clone(), request);
         let to = top.join(&database.name);
         let saved = save_together(self.user(), &database.source, &to, &parts, turn, note).await?;
         let (mut copied, mut deleted) = (Vec::new(), Vec::new());

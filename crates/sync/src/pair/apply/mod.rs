@@ -21,9 +21,10 @@ use crate::download::download_in_turn;
 use crate::listing::folders_above;
 use crate::local::Fate;
 use crate::order::Place;
+use crate::pass::{Changes, Job, Pass, Worker};
 use crate::scope::Subtrees;
 use crate::stored::is_in_history;
-use crate::turns::{Line, Turn, Waits, holds_back, run_in_waves};
+use crate::turns::{Line, Need, Turn, Waits, holds_back};
 use crate::upload::Ready;
 use crate::{
     Conflict, Copied, Done, Entry, Expect, LinkRule, LocalChange, LocalPath, Remote, Source, Stored,
@@ -40,6 +41,36 @@ pub struct Applier<'a> {
     pub syncing: tokio::sync::Mutex<()>,
     /// See [`Plan::is_unconditional`].
     pub is_unconditional: bool,
+    /// ⚠ What has taken a new local name may be a file that is about to be deleted, under another spelling.
+    pub has_name_taken: Cell<bool>,
+}
+
+/// What the record is to have for a name.
+type Note = Option<(String, Option<Agreed>)>;
+
+impl Worker for Applier<'_> {
+    type Task = Vec<Update>;
+    type Note = Note;
+
+    async fn work(&self, parts: &Vec<Update>, turn: &Turn) -> Result<Changes<Note>> {
+        let changes = match &parts[0].database {
+            Some(database) => Box::pin(self.copy_database(database, parts, turn)).await,
+            None => self.update(&parts[0], turn).await.map(|change| vec![change]),
+        };
+        let is_new_here = self.is_download() && parts.iter().any(|part| part.old.is_none());
+        if is_new_here
+            && changes.as_ref().is_err_and(|error| is_conflict(error) && !error.is::<UntrustedLink>())
+        {
+            self.has_name_taken.set(true);
+        }
+        changes
+    }
+
+    async fn note_request(&self, jobs: &[Job<Vec<Update>>], request: RequestId) -> Result<(), Error> {
+        let updates = jobs.iter().flat_map(|job| &job.task);
+        let logs = updates.clone().flat_map(|update| &update.logs).map(|log| &*log.name);
+        self.note_all_sent(updates.map(|update| &*update.name).chain(logs), request).await
+    }
 }
 
 impl Pair<'_> {
@@ -75,7 +106,7 @@ impl Applier<'_> {
         // name.
         if let Err(error) = self.try_fetching(&late_updates).await {
             if holds_back(&error) {
-                self.line.borrow_mut().join().stop();
+                self.line.borrow_mut().stop();
             }
             report.errors.push(error);
             may_delete = false;
@@ -117,20 +148,7 @@ impl Applier<'_> {
     async fn copy(&self, folders: &mut Vec<Update>, mut updates: Vec<Update>, report: &mut Report) -> bool {
         let errors = report.errors.len();
         self.prepare_folders(folders, report);
-        let is_complete = Cell::new(report.errors.len() == errors);
-        let job = async |turn: Turn, mut parts: Vec<Update>| {
-            // ⚠ What has taken a new local name may be a file that is about to be deleted, under another spelling.
-            let is_new_here = self.is_download() && parts.iter().any(|part| part.old.is_none());
-            let is_harmless =
-                |error: &anyhow::Error| error.is::<UntrustedLink>() || is_conflict(error) && !is_new_here;
-            let done = turn.run(async {
-                match parts[0].database.clone() {
-                    Some(database) => Box::pin(self.copy_database(&database, parts, &turn)).await,
-                    None => Ok(vec![self.update(parts.remove(0), &turn).await?]),
-                }
-            });
-            done.await.inspect_err(|error| is_complete.update(|is| is && is_harmless(error)))
-        };
+        let mut is_complete = report.errors.len() == errors;
         updates.sort_by(|one, other| one.rank().cmp(&other.rank()));
         let mut sets: Vec<Vec<Update>> = Vec::new();
         for update in updates {
@@ -140,29 +158,46 @@ impl Applier<'_> {
                 None => sets.push(vec![update]),
             }
         }
-        let sets = Vec::from_iter(sets.into_iter().map(|parts| (parts[0].place, parts)));
-        let start =
-            |turn, parts: Vec<Update>| (parts[0].source.size(), job(self.fit(turn, &parts[0]), parts));
-        let given_up = run_in_waves(&self.line, sets, start, |result| {
-            let results =
-                result.map_or_else(|error| vec![Err(error)], |all| all.into_iter().map(Ok).collect());
-            for result in results {
-                let is_delete =
-                    matches!(result, Ok(Done::Deleted(..) | Done::Local(LocalChange::Deleted, ..)));
-                let step = if is_delete { &mut report.deleted } else { &mut report.copied };
-                self.count(result, step, &mut report.errors);
-            }
-        })
-        .await;
+        let jobs = Vec::from_iter(sets.into_iter().map(|parts| self.job_of(parts)));
+        let pass = Pass { user: self.user(), worker: self, line: &self.line, on_job: self.on_job };
+        let given_up = pass
+            .run(&jobs, |result| match result {
+                Ok(changes) => changes.into_iter().for_each(|(done, note)| self.take(done, note, report)),
+                Err(error) => {
+                    is_complete &= error.is::<UntrustedLink>() || is_conflict(&error);
+                    report.copied.undone += 1;
+                    report.errors.push(error);
+                }
+            })
+            .await;
         report.copied.undone += given_up;
         self.report_folders(folders, report);
-        is_complete.get() && given_up == 0 && !self.line.borrow().is_stopped()
+        is_complete && !self.has_name_taken.get() && given_up == 0 && !self.line.borrow().is_stopped()
     }
 
-    fn fit(&self, mut turn: Turn, update: &Update) -> Turn {
-        turn.is_one_request = update.database.is_none();
-        turn.is_needed = self.pair.is_watched && update.is_copy() && update.attributes.kind == Kind::File;
-        turn
+    fn job_of(&self, parts: Vec<Update>) -> Job<Vec<Update>> {
+        let first = &parts[0];
+        let need = match first.is_copy() && first.attributes.kind == Kind::File {
+            true if self.pair.is_watched => Need::UnlessChanged,
+            true if !self.pair.options.keep_going => Need::Always,
+            _ => Need::None,
+        };
+        Job {
+            place: first.place,
+            size: first.source.size(),
+            to: self.pair.destination.remote().map(|top| top.join(&first.name)),
+            may_replace: parts.iter().any(|part| part.old.as_ref().is_some_and(|old| old.size() > 0)),
+            is_one_request: first.database.is_none(),
+            need,
+            task: parts,
+        }
+    }
+
+    fn take(&self, done: Done, note: Note, report: &mut Report) {
+        note.into_iter().for_each(|(name, agreed)| self.note(&name, agreed));
+        let is_delete = matches!(done, Done::Deleted(..) | Done::Local(LocalChange::Deleted, ..));
+        let step = if is_delete { &mut report.deleted } else { &mut report.copied };
+        step.done.push(done);
     }
 
     fn count(&self, result: Result<Done>, step: &mut Step, errors: &mut Vec<anyhow::Error>) {
@@ -227,18 +262,16 @@ impl Applier<'_> {
         Ok(())
     }
 
-    async fn update(&self, update: Update, turn: &Turn) -> Result<Done> {
-        let name = update.name.clone();
+    async fn update(&self, update: &Update, turn: &Turn) -> Result<(Done, Note)> {
         let Copied { done, source, destination } = match self.pair.destination.remote() {
             Some(top) => {
-                let to = top.join(&name);
+                let to = top.join(&update.name);
                 self.update_in_keel(update, &to, turn).await.with_context(|| to.address.to_string())?
             }
-            None if update.source.is_folder() => return self.make_folder(&update, turn).await,
+            None if update.source.is_folder() => return Ok((self.make_folder(update, turn).await?, None)),
             None => self.update_local(update, turn).await?,
         };
-        self.note(&name, Some(Agreed { source, destination }));
-        Ok(done)
+        Ok((done, Some((update.name.clone(), Some(Agreed { source, destination })))))
     }
 
     async fn make_folder(&self, folder: &Update, turn: &Turn) -> Result<Done> {
@@ -250,10 +283,14 @@ impl Applier<'_> {
         Ok(Done::Local(LocalChange::Made, path, Kind::Folder))
     }
 
-    async fn update_in_keel(&self, update: Update, to: &Remote, turn: &Turn) -> Result<Copied> {
-        let ready = self.ready(&update, to).await?;
+    async fn update_in_keel(&self, update: &Update, to: &Remote, turn: &Turn) -> Result<Copied> {
+        let ready = self.ready(update, to).await?;
         let note = |request| self.note_sent(&update.name, request);
-        let saved = ready.save(self.user(), self.condition(update.old.as_ref()), turn, note).await?;
+        let condition = match self.pair.may_only_add {
+            true => self.pair.condition_to_add(&update.name),
+            false => self.condition(update.old.as_ref()),
+        };
+        let saved = ready.save(self.user(), condition, turn, note).await?;
         Ok(match update.action {
             Action::SetAttributes(content) => {
                 Copied { source: update.source.state(content), ..ready.copied(saved) }
@@ -276,28 +313,28 @@ impl Applier<'_> {
 
     async fn update_local(
         &self,
-        Update { name, source, old, action, .. }: Update,
+        Update { name, source, old, action, .. }: &Update,
         turn: &Turn,
     ) -> Result<Copied> {
         let file = source.stored().context("there is nothing to copy")?;
         let attributes = file.attributes();
-        let path = self.local_path(&name, attributes.kind).with_context(|| file.address.to_string())?;
-        self.note_sent(&name, fetch_of(file.request)).await?;
+        let path = self.local_path(name, attributes.kind).with_context(|| file.address.to_string())?;
+        self.note_sent(name, fetch_of(file.request)).await?;
         // ⚠ A file's other names must not change with it.
-        let action = match (action, &old) {
+        let action = match (action, old) {
             (Action::SetAttributes(content), Some(Entry::Local(old))) if old.has_other_names => {
-                Action::Copy(Some(content))
+                &Action::Copy(Some(*content))
             }
             (action, _) => action,
         };
-        let (Action::SetAttributes(content), Some(Entry::Local(old))) = (&action, &old) else {
+        let (Action::SetAttributes(content), Some(Entry::Local(old))) = (action, old) else {
             if let Some(Entry::Local(old)) = old.clone().filter(|_| self.pair.is_watched) {
                 // Without the old bytes, the download only takes longer.
                 let size = file.content.size;
                 _ = on_disk(move || old.begin_draft_of_longer(size, attributes)).await;
             }
-            let left = if let Action::Copy(left) = action { left } else { None };
-            let expect = self.expect(&name, old.as_ref(), left);
+            let left = if let Action::Copy(left) = action { *left } else { None };
+            let expect = self.expect(name, old.as_ref(), left);
             return download_in_turn(self.user(), file, path, expect, &self.links, turn).await;
         };
         // Even a forced sync checks the stamp here, since the record will state what bytes the file has, and we did
@@ -424,13 +461,23 @@ impl Applier<'_> {
     }
 
     async fn note_sent(&self, name: &str, request: RequestId) -> Result<(), Error> {
-        self.note_durably(name, request).await.map_err(Error::io("cannot write the sync's record"))
+        self.note_all_sent([name].into_iter(), request).await
+    }
+
+    async fn note_all_sent(
+        &self,
+        names: impl Iterator<Item = &str>,
+        request: RequestId,
+    ) -> Result<(), Error> {
+        self.note_durably(names, request).await.map_err(Error::io("cannot write the sync's record"))
     }
 
     /// One sync serves all the notes that were made during the last.
-    async fn note_durably(&self, name: &str, request: RequestId) -> io::Result<()> {
-        let record = &self.pair.record;
-        let note = record.borrow_mut().sent.note(name, request)?;
+    async fn note_durably(&self, names: impl Iterator<Item = &str>, request: RequestId) -> io::Result<()> {
+        let (record, mut note) = (&self.pair.record, 0);
+        for name in names {
+            note = record.borrow_mut().sent.note(name, request)?;
+        }
         let _syncing = self.syncing.lock().await;
         let Some(unsynced) = record.borrow_mut().sent.begin_sync(note) else { return Ok(()) };
         let synced = tokio::task::spawn_blocking(move || unsynced.sync()).await?;

@@ -6,10 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_client::{Draft, Profile};
 use keel_proof::{Hash, encode};
@@ -20,10 +20,12 @@ use crate::local::Disks;
 use crate::scope::Scope;
 use crate::{State, on_disk, sync_folder};
 
+mod bookmark;
 mod holds;
 mod sent;
 mod unmarked;
 
+pub use bookmark::Bookmark;
 use holds::Holds;
 use sent::Sent;
 pub use sent::fetch_of;
@@ -38,6 +40,8 @@ const FORMAT: &[u8] = b"3\n";
 
 /// How many outdated changes a small record may gather before a running sync writes it anew.
 const SPARE_CHANGES: usize = 1000;
+
+const SCAN_BYTES: usize = 256 * 1024;
 
 const MACHINE_ID: &str = "/etc/machine-id";
 /// The `statfs` types of ext2 to ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs. Any other may be shared between
@@ -80,10 +84,12 @@ pub struct Record {
     count: usize,
     /// Whether the file is missing, has a damaged end, or is mostly outdated.
     needs_rewrite: bool,
+    /// Whether `written` has all the file's names. Until then the file is only added to.
+    is_whole: bool,
 }
 
 impl Record {
-    /// Waits until no other sync of this profile is at work on these two folders.
+    /// Waits until no other sync of this profile is at work on these two folders. It has no names until they are read.
     pub async fn open(
         profile: &Profile,
         source: &Side,
@@ -96,7 +102,7 @@ impl Record {
         let path = profile.folder().join(FOLDER).join(Hash::of(NAME_DOMAIN, &sides).to_string());
         let local_destination = if let Side::Local(top) = destination { Some(top.clone()) } else { None };
         let open =
-            async { Self::load(path.clone(), lock(&path, on_wait).await?, is_reversed, local_destination) };
+            async { Self::unread(path.clone(), lock(&path, on_wait).await?, is_reversed, local_destination) };
         open.await.with_context(|| format!("cannot use {}", path.display()))
     }
 
@@ -106,17 +112,17 @@ impl Record {
         is_reversed: bool,
         local_destination: Option<PathBuf>,
     ) -> Result<Self> {
-        let bytes = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
-        let (marked, mut written, mut count) = (bytes.strip_prefix(MARK), Changes::new(), 0);
-        let later = || anyhow!("a later release of Keel wrote it; use that release, or remove the file");
-        let mut rest = marked.map_or(Some(&bytes[..]), |rest| rest.strip_prefix(FORMAT)).ok_or_else(later)?;
-        let parse =
-            |body: &[u8]| if marked.is_some() { borsh::from_slice(body).ok() } else { unmarked::parse(body) };
-        while let Some((changes, after)) = decode(rest, parse) {
-            (count, rest) = (count + changes.len(), after);
-            written.extend(changes);
-        }
-        written.retain(|_, noted| noted.is_some());
+        let mut record = Self::unread(path, lock, is_reversed, local_destination)?;
+        record.read_whole()?;
+        Ok(record)
+    }
+
+    fn unread(
+        path: PathBuf,
+        lock: File,
+        is_reversed: bool,
+        local_destination: Option<PathBuf>,
+    ) -> Result<Self> {
         Ok(Self {
             sent: Sent::beside(&path)?,
             holds: Holds::beside(&path)?,
@@ -125,10 +131,60 @@ impl Record {
             is_reversed,
             local_destination,
             disks: Disks::default(),
-            needs_rewrite: marked.is_none() || !rest.is_empty() || count > 2 * written.len(),
-            count,
-            written,
+            written: Changes::new(),
             unwritten: Changes::new(),
+            count: 0,
+            needs_rewrite: false,
+            is_whole: false,
+        })
+    }
+
+    pub fn read_all(&mut self) -> Result<()> {
+        if self.is_whole {
+            return Ok(());
+        }
+        self.read_whole().with_context(|| format!("cannot use {}", self.path.display()))
+    }
+
+    fn read_whole(&mut self) -> io::Result<()> {
+        let bytes = if self.path.try_exists()? { fs::read(&self.path)? } else { Vec::new() };
+        let (marked, mut written, mut count) = (bytes.strip_prefix(MARK), Changes::new(), 0);
+        let later =
+            || io::Error::other("a later release of Keel wrote it; use that release, or remove the file");
+        let mut rest = marked.map_or(Some(&bytes[..]), |rest| rest.strip_prefix(FORMAT)).ok_or_else(later)?;
+        let parse =
+            |body: &[u8]| if marked.is_some() { borsh::from_slice(body).ok() } else { unmarked::parse(body) };
+        while let Some((changes, after)) = decode(rest, parse) {
+            (count, rest) = (count + changes.len(), after);
+            written.extend(changes);
+        }
+        written.retain(|_, noted| noted.is_some());
+        self.needs_rewrite = marked.is_none() || !rest.is_empty() || count > 2 * written.len();
+        (self.written, self.count, self.is_whole) = (written, count, true);
+        Ok(())
+    }
+
+    /// Reads only the names that are `wanted`, from a file that is not damaged.
+    pub fn read_some(&mut self, wanted: impl Fn(&str) -> bool) -> io::Result<()> {
+        let mut written = Changes::new();
+        scan(&self.path, |name, noted| {
+            if wanted(&name) {
+                written.insert(name, noted);
+            }
+        })?;
+        written.retain(|_, noted| noted.is_some());
+        (self.written, self.is_whole) = (written, false);
+        Ok(())
+    }
+
+    /// Shows each change in the file, the oldest first, with the disk of its local side. Nothing is kept.
+    pub fn each_change(&self, mut take: impl FnMut(&str, Option<(Agreed, Option<u64>)>)) -> io::Result<()> {
+        scan(&self.path, |name, noted| {
+            let noted = noted.map(|Noted { states, disk }| {
+                let [source, destination] = self.orient(states);
+                (Agreed { source, destination }, disk)
+            });
+            take(&name, noted);
         })
     }
 
@@ -178,6 +234,9 @@ impl Record {
 
     fn write(&mut self) -> io::Result<()> {
         self.holds.write()?;
+        if self.needs_rewrite && !self.is_whole {
+            self.read_whole()?;
+        }
         self.written.extend(self.unwritten.clone());
         // After a write that fails part way, nothing may be appended.
         if std::mem::replace(&mut self.needs_rewrite, true) {
@@ -195,7 +254,7 @@ impl Record {
             let forgotten = self.unwritten.iter().filter(|(_, noted)| noted.is_none());
             forgotten.for_each(|(name, _)| _ = self.written.remove(name));
         }
-        self.needs_rewrite = self.count > 2 * self.written.len() + SPARE_CHANGES;
+        self.needs_rewrite = self.is_whole && self.count > 2 * self.written.len() + SPARE_CHANGES;
         self.sent.settle(std::mem::take(&mut self.unwritten).keys())
     }
 
@@ -223,6 +282,43 @@ fn append(mut file: File, changes: &Changes) -> io::Result<()> {
     let body = encode(changes);
     file.write_all(&encode(&(Hash::of_bytes(&body), body)))?;
     file.sync_data()
+}
+
+/// Shows each change in a file of the present format. ⚠ Any damage is an error, which voids all that was shown.
+fn scan(path: &Path, mut take: impl FnMut(String, Option<Noted>)) -> io::Result<()> {
+    let damaged = || io::Error::from(io::ErrorKind::InvalidData);
+    let mut file = BufReader::new(File::open(path)?);
+    let mut mark = vec![0; MARK.len() + FORMAT.len()];
+    file.read_exact(&mut mark)?;
+    if mark != [MARK, FORMAT].concat() {
+        return Err(damaged());
+    }
+    while !file.fill_buf()?.is_empty() {
+        let (checksum, length) = <(Hash, u32)>::deserialize_reader(&mut file)?;
+        let hashed = Hashed { source: (&mut file).take(length.into()), hasher: blake3::Hasher::new() };
+        let mut body = BufReader::with_capacity(SCAN_BYTES.min(length as usize), hashed);
+        for _ in 0..u32::deserialize_reader(&mut body)? {
+            let (name, noted) = BorshDeserialize::deserialize_reader(&mut body)?;
+            take(name, noted);
+        }
+        if !body.fill_buf()?.is_empty() || body.get_ref().hasher.finalize() != checksum.0 {
+            return Err(damaged());
+        }
+    }
+    Ok(())
+}
+
+struct Hashed<Source> {
+    source: Source,
+    hasher: blake3::Hasher,
+}
+
+impl<Source: Read> Read for Hashed<Source> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.source.read(buffer)?;
+        self.hasher.update(&buffer[..length]);
+        Ok(length)
+    }
 }
 
 /// The first changes in `bytes`, unless they are torn or damaged, and the bytes after them.

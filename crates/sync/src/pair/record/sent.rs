@@ -84,6 +84,10 @@ impl Sent {
         self.requests.get(name).is_some_and(|requests| requests.iter().any(|(id, _)| *id == request))
     }
 
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.requests.keys()
+    }
+
     /// When the first request for this name was sent, if any was.
     pub fn since(&self, name: &str) -> Option<Time> {
         Some(self.requests.get(name)?.first()?.1)

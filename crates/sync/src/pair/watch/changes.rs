@@ -42,9 +42,18 @@ impl Changes {
                     self.schedule.note(name, Event::Closed, Instant::now());
                 }
             }
-            View::Local(_) => tokio::time::sleep(LOOK_EVERY).await,
+            _ => tokio::time::sleep(LOOK_EVERY).await,
         }
         self.read_notices()
+    }
+
+    /// Waits for each file that may have been closed to be closed, written again, or due. So few go half written.
+    pub async fn await_closes(&mut self) {
+        let began = Instant::now();
+        // The round meets any error again.
+        while self.read_notices().is_ok() && self.schedule.awaits_a_close(began, Instant::now()) {
+            tokio::time::sleep(LOOK_EVERY / 10).await;
+        }
     }
 
     /// Takes the names of a round, with the small files as they are at that moment.
@@ -131,12 +140,21 @@ impl Changes {
         }
     }
 
-    /// The listed names whose turn has not come. A file that is open, and that no notice told of, now gets a turn.
+    /// The listed names whose turn has not come. A file that is open, and that no notice told of, now gets a turn,
+    /// unless another has changed since it was last written.
     pub fn unready(&mut self, source: &Listing, due: &Names) -> Vec<String> {
         let mut unready = Vec::new();
+        let going = source.entries.iter().filter(|(name, _)| !self.schedule.is_for_later(name));
+        let mut recent =
+            Vec::from_iter(going.filter_map(|(_, it)| local_file(it)).filter(|it| !it.is_settled));
+        recent.sort_unstable_by_key(|file| file.stamp.changed);
+        let newest = recent.iter().rfind(|file| !file.path.is_open()).map(|file| file.stamp.changed);
+        let sends_doubtful = self.schedule.sends_doubtful();
+        let may_wait = |file: &LocalEntry| !sends_doubtful || Some(file.stamp.changed) > newest;
+        let is_open = |file: &LocalEntry| !file.is_settled && file.path.is_open();
         for (name, entry) in &source.entries {
             let is_known = due.contains_key(name) || self.schedule.has(name);
-            if !is_known && local_file(entry).is_some_and(|file| !file.is_settled && file.path.is_open()) {
+            if !is_known && local_file(entry).is_some_and(|file| may_wait(file) && is_open(file)) {
                 let since = self.schedule.oldest_at(name).unwrap_or_else(Instant::now);
                 self.schedule.note(name.clone(), Event::Written, since);
             }

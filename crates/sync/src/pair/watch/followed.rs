@@ -129,18 +129,27 @@ impl Followed {
 
     /// As [`Listing::of_keel`], for a part of the folder. ⚠ It is right only at the end of a round.
     pub fn list(&self, scope: &Scope, excludes: &Excludes) -> Result<Listing> {
-        if self.files.is_empty() && !self.top.address.path.is_empty() {
-            return Err(Error::NotFound("there is no such folder".into()))
-                .context(self.top.address.to_string());
-        }
-        let files = scope.select(&self.files).into_iter().map(|(_, file)| file.clone());
-        let mut listing = Listing::of_stored(files, &self.top, excludes);
-        let exists = |folder: &String| {
-            self.files.range(folder.clone()..).next().is_some_and(|(name, _)| name.starts_with(folder))
-        };
-        for folder in scope.folders().filter(|folder| exists(folder) && !excludes.cover(folder)) {
-            listing.entries.entry(folder).or_insert(Entry::Implied);
-        }
-        Ok(listing)
+        list_part(&self.top, &self.files, scope, excludes)
     }
+}
+
+/// `files` has all that is in the scope, and a name in each folder on the way that exists.
+pub fn list_part(
+    top: &Remote,
+    files: &BTreeMap<String, Stored>,
+    scope: &Scope,
+    excludes: &Excludes,
+) -> Result<Listing> {
+    if files.is_empty() && !top.address.path.is_empty() {
+        return Err(Error::NotFound("there is no such folder".into())).context(top.address.to_string());
+    }
+    let selected = scope.select(files).into_iter().map(|(_, file)| file.clone());
+    let mut listing = Listing::of_stored(selected, top, excludes);
+    let exists = |folder: &String| {
+        files.range(folder.clone()..).next().is_some_and(|(name, _)| name.starts_with(folder))
+    };
+    for folder in scope.folders().filter(|folder| exists(folder) && !excludes.cover(folder)) {
+        listing.entries.entry(folder).or_insert(Entry::Implied);
+    }
+    Ok(listing)
 }

@@ -1,8 +1,8 @@
 //! A sync that goes on. Each *round* is an ordinary sync of the names that have changed at the source, by the same
 //! rules. A *scan* is a round of all names, which finds what no notice told of.
 //!
-//! ⚠ No change takes effect before a file that was closed before it began. So a round has every closed file (`schedule`), as
-//! it was when the round began (`pins`), and its changes take turns in the `order` of the closes. Deletes come last.
+//! ⚠ No change takes effect before a file that was closed before it began. So a round has every file that may have been
+//! closed (`schedule`), as it was when the round began (`pins`), and is one [pass](crate::pass). Deletes come last.
 
 mod changes;
 mod followed;
@@ -11,7 +11,7 @@ mod notices;
 mod order;
 mod pins;
 mod schedule;
-mod view;
+pub(super) mod view;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -21,7 +21,6 @@ use anyhow::{Result, anyhow, ensure};
 use super::{FLUSH_EVERY, Pair, Plan, Report};
 use crate::database::companions;
 use crate::growing::Changed;
-use crate::order::Place;
 use crate::scope::Scope;
 use crate::turns::{Waits, holds_back};
 use crate::{Exclusions, OutwardLink};
@@ -62,11 +61,13 @@ pub struct Round {
 impl<'a> Watch<'a> {
     /// A local file that stays open is saved `every` so often, and none more often than that.
     pub async fn begin(mut pair: Pair<'a>, every: Duration, scan_every: Option<Duration>) -> Result<Self> {
+        pair.record.get_mut().read_all()?;
         let (source, destination) = tokio::try_join!(
             View::begin(&pair, &pair.source, true),
             View::begin(&pair, &pair.destination, false)
         )?;
         pair.is_watched = true;
+        pair.may_only_add = matches!(destination, View::Hidden);
         let now = Instant::now();
         let changes = Changes {
             source,
@@ -118,6 +119,7 @@ impl<'a> Watch<'a> {
         let began = Instant::now();
         let caught_up = self.catch_up().await;
         let changes = &mut self.changes;
+        changes.await_closes().await;
         let (names, pins) = changes.take_round();
         let mut scope = Scope::default();
         if std::mem::take(&mut changes.needs_scan)
@@ -126,12 +128,7 @@ impl<'a> Watch<'a> {
         {
             scope = Scope::whole();
         } else {
-            for name in names.keys() {
-                scope.add(name);
-                if !name.is_empty() && !name.ends_with('/') {
-                    companions(name).for_each(|companion| scope.add(&companion));
-                }
-            }
+            names.keys().for_each(|name| scope.add_with_companions(name));
             self.held.widen(&mut scope, &names);
         }
         let oldest = names.values().copied().chain(changes.blind_since).min().unwrap_or(began);
@@ -192,22 +189,13 @@ impl<'a> Watch<'a> {
         }
         let mut plan = self.pair.plan_of(source, destination, scope, &unready).await?;
         // The name that could not be judged may come before any other.
-        if plan.errors.iter().any(holds_back) {
-            plan.hold_deletes();
-            plan.updates.retain(|update| !update.is_change());
+        if plan.lacks_a_file || plan.errors.iter().any(holds_back) {
+            plan.hold_all();
+            plan.errors.push(Waits.into());
         }
-        let missing = BTreeSet::from_iter(plan.missing.iter().map(|file| file.name.clone()));
-        plan.updates.append(&mut plan.missing);
-        plan.updates.sort_by(|one, other| one.name.cmp(&other.name));
         match self.changes.source {
             View::Local(_) => order::by_closes(&mut plan.updates, &self.changes.schedule),
-            View::Keel(_) => self.pair.give_places(&mut plan.updates).await?,
-        }
-        let missing = plan.updates.extract_if(.., |update| missing.contains(&update.name));
-        if let Some(first @ Place::InLine(_)) = missing.map(|file| file.place).min() {
-            plan.hold_deletes();
-            plan.updates.retain(|update| !update.is_change() || update.place < first);
-            plan.errors.push(Waits.into());
+            _ => self.pair.give_places(&mut plan.updates).await?,
         }
         Ok(plan)
     }

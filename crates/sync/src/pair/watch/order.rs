@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use super::schedule::{Closing, Schedule};
 use crate::Entry;
 use crate::listing::folders_above;
-use crate::order::{Finish, Moment, Notice, Place};
+use crate::order::{Finish, Moment, Notice};
 use crate::pair::places::{order_of, put_in_line};
 use crate::pair::plan::Update;
 
-/// Gives each change of an upload its place. A file that is still open holds nothing back.
+/// Gives each change of an upload its place.
 pub fn by_closes(updates: &mut [Update], schedule: &Schedule) {
     let noticed = noticed_finishes(updates, schedule);
     let finish = |update: &Update| {
@@ -26,11 +26,7 @@ pub fn by_closes(updates: &mut [Update], schedule: &Schedule) {
             _ => Some(own),
         }
     };
-    let mut order = order_of(updates, Vec::from_iter(updates.iter().map(|it| finish(it).map(Moment::Local))));
-    for update in updates.iter_mut().filter(|update| schedule.closing(&update.name) == Closing::Open) {
-        update.place = Place::Last;
-    }
-    order.retain(|at| updates[*at].place != Place::Last);
+    let order = order_of(updates, Vec::from_iter(updates.iter().map(|it| finish(it).map(Moment::Local))));
     put_in_line(updates, order);
 }
 
@@ -40,9 +36,7 @@ fn noticed_finishes(updates: &[Update], schedule: &Schedule) -> BTreeMap<String,
     let mut noticed = Vec::new();
     for update in updates.iter().filter(|update| update.is_change()) {
         let name = update.name.trim_end_matches('/');
-        if let (Entry::Local(file), Closing::Closed(Some(number)) | Closing::MovedIn(number)) =
-            (&update.source, schedule.closing(name))
-        {
+        if let (Entry::Local(file), Some(number)) = (&update.source, schedule.place_of(name)) {
             noticed.push((name.to_owned(), Finish { notice: Notice::Numbered(number), ..Finish::of(file) }));
         }
     }

@@ -13,6 +13,9 @@ const REMOVALS_WAIT_AT_MOST: Duration = Duration::from_secs(30);
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 const MOST_PAUSE: Duration = Duration::from_secs(15);
 
+/// The longest that a round waits for an open file which may have been closed.
+const CLOSE_PATIENCE: Duration = Duration::from_secs(5);
+
 /// Each save reads the whole file. A large one rests for so long that this is the most that it costs its disk.
 const READ_BYTES_A_SECOND: u64 = 100_000_000;
 
@@ -54,6 +57,7 @@ struct Change {
     /// The numbers of its last notice, and of the last that moved its change time.
     last_notice: u64,
     last_edit: Option<u64>,
+    last_write: u64,
 }
 
 /// Names as [`Scope::add`](crate::scope::Scope::add) takes them, each with the time of its oldest change.
@@ -89,7 +93,14 @@ impl Schedule {
 
     pub fn note(&mut self, name: String, event: Event, at: Instant) {
         self.notices += 1;
-        let first = Change { since: at, event, closing: Closing::Unknown, last_notice: 0, last_edit: None };
+        let first = Change {
+            since: at,
+            event,
+            closing: Closing::Unknown,
+            last_notice: 0,
+            last_edit: None,
+            last_write: 0,
+        };
         let change = self.waiting.entry(name).or_insert(first);
         change.since = at.min(change.since);
         change.note(event, self.notices);
@@ -119,6 +130,7 @@ impl Schedule {
             let change = self.waiting.get_mut(&name).expect("it has just been noted");
             if !change.is_closed() && taken.closing != Closing::Unknown {
                 change.closing = taken.closing;
+                change.last_write = change.last_write.max(taken.last_write);
             }
         }
     }
@@ -132,6 +144,38 @@ impl Schedule {
     pub fn closed(&self) -> impl Iterator<Item = (&String, u64)> {
         let closed = self.waiting.iter().filter(|(_, change)| change.is_closed());
         closed.map(|(name, change)| (name, change.last_notice))
+    }
+
+    /// The open files that have not been written since another was closed. ⚠ Each may have been closed before that one, since
+    /// no notice tells of a close while a child process has a copy of the descriptor.
+    fn doubtful(&self) -> impl Iterator<Item = (&String, Instant)> {
+        let last_close = self.closed().map(|(_, notice)| notice).max();
+        let is_doubtful =
+            move |change: &Change| change.closing == Closing::Open && Some(change.last_write) < last_close;
+        let doubtful = self.waiting.iter().filter(move |(_, change)| is_doubtful(change));
+        doubtful.map(|(name, change)| (name, change.since))
+    }
+
+    /// Whether a round takes the doubtful files. It does not if the user has asked for open files to wait long.
+    pub fn sends_doubtful(&self) -> bool {
+        self.every <= CLOSE_PATIENCE
+    }
+
+    /// Whether a round that `began` to wait should wait on.
+    pub fn awaits_a_close(&self, began: Instant, now: Instant) -> bool {
+        let patience = self.every.min(CLOSE_PATIENCE);
+        !self.is_hurried && self.doubtful().any(|(_, since)| now < since.min(began) + patience)
+    }
+
+    /// The number of the notice that gives its place to a name that the present round has taken, if any does.
+    pub fn place_of(&self, name: &str) -> Option<u64> {
+        let change = self.taken.get(name)?;
+        match change.closing {
+            Closing::Unknown => None,
+            Closing::Open => Some(change.last_write).filter(|notice| *notice > 0),
+            Closing::Closed(edit) => edit,
+            Closing::MovedIn(notice) => Some(notice),
+        }
     }
 
     /// What is known of a name that the present round has taken.
@@ -173,10 +217,13 @@ impl Schedule {
         self.due(now).next().is_some()
     }
 
-    /// Takes what is due, and with it every file that has been closed, even one that rests or has failed.
+    /// Takes what is due, and with it every file that may have been closed, even one that rests or has failed.
     pub fn take_due(&mut self, now: Instant) -> Names {
         let closed = self.waiting.iter().filter(|(_, change)| change.is_closed());
-        let due = self.due(now).chain(closed.map(|(name, change)| (name, change.since)));
+        let due = self
+            .due(now)
+            .chain(closed.map(|(name, change)| (name, change.since)))
+            .chain(self.doubtful().filter(|_| self.sends_doubtful()));
         let due = Names::from_iter(due.map(|(name, since)| (name.clone(), since)));
         self.taken = self.waiting.extract_if(.., |name, _| due.contains_key(name)).collect();
         self.resting.retain(|_, until| *until > now);
@@ -244,6 +291,9 @@ impl Change {
             Event::Touched | Event::Failed(_) => self.closing,
         };
         self.last_notice = notice;
+        if event == Event::Written {
+            self.last_write = notice;
+        }
         if event != Event::Touched {
             self.event = event;
         }
@@ -305,6 +355,14 @@ mod tests {
     fn a_closed_file_rests_only_until_another_change_is_due() {
         let events = [(0, "out", Event::Written), (6, "out", Event::Closed), (7, "done", Event::Closed)];
         assert_eq!(taken(&events), [(5, "out".into()), (7, "done".into()), (7, "out".into())]);
+    }
+
+    #[test]
+    fn an_open_file_goes_with_a_later_close_unless_it_is_written_again() {
+        let events = [(0, "out", Event::Written), (1, "done", Event::Closed), (1, "out", Event::Touched)];
+        assert_eq!(taken(&events), [(1, "done".into()), (1, "out".into())]);
+        let events = [(0, "log", Event::Written), (1, "done", Event::Closed), (1, "log", Event::Written)];
+        assert_eq!(taken(&events), [(1, "done".into()), (5, "log".into())]);
     }
 
     #[test]

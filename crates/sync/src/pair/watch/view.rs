@@ -1,39 +1,48 @@
 //! Lists the changed part of both sides of a watched pair, at a cost that follows the changes.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result};
 
-use super::followed::Followed;
+use super::followed::{Followed, list_part};
 use super::notices::Notices;
-use crate::Listing;
 use crate::local::{Purpose, fold};
 use crate::pair::plan::if_found;
 use crate::pair::{Pair, Side};
 use crate::scope::Scope;
+use crate::{Listing, Remote, Stored};
 
 pub enum View {
     /// Only a source gets notices.
     Local(Option<Notices>),
     Keel(Box<Followed>),
+    /// The files that have been looked up for one scope.
+    Looked(Remote, BTreeMap<String, Stored>),
+    /// A folder that the user may only add to.
+    Hidden,
 }
 
 impl View {
     pub async fn begin(pair: &Pair<'_>, side: &Side, is_source: bool) -> Result<Self> {
         Ok(match side {
             Side::Local(_) => Self::Local(is_source.then(Notices::new).transpose()?),
-            Side::Keel(folder) => Self::Keel(Followed::begin(pair.session, folder, is_source).await?.into()),
+            Side::Keel(folder) => match Followed::begin(pair.session, folder, is_source).await {
+                Err(error) if pair.may_add_in_spite_of(&error).await => Self::Hidden,
+                followed => Self::Keel(followed?.into()),
+            },
         })
     }
 
     fn list(&mut self, pair: &Pair, scope: &Scope) -> Result<Listing> {
         let notices = match self {
             Self::Keel(followed) => return followed.list(scope, &pair.options.excludes),
+            Self::Looked(top, files) => return list_part(top, files, scope, &pair.options.excludes),
+            Self::Hidden => return Ok(Listing::default()),
             Self::Local(notices) => notices,
         };
         let in_keel = pair.source.remote().or(pair.destination.remote());
         let (top, in_keel) = pair.top.as_ref().zip(in_keel).context("one side of a sync is in Keel")?;
-        let follows_links = pair.options.follow_links && notices.is_some();
+        let follows_links = pair.options.follow_links && pair.source.remote().is_none();
         Listing::of_local_part(
             top,
             &in_keel.address,

@@ -11,7 +11,10 @@ use keel::Kind;
 use keel::exact::Cause as Error;
 use keel::plan::Intent;
 use keel_proof::{Condition, VersionNumber};
-use keel_sync::{Copier, Done, Entry, LinkRule, LocalChange, Source, Stored, Transfer, keel_cause};
+use keel_sync::{
+    Copier, Done, Entry, Holding, LinkRule, LocalChange, Source, Stored, Transfer, Unstorable, Waits,
+    keel_cause,
+};
 
 use super::address::{Address, Place, When};
 use super::batch::Batch;
@@ -42,6 +45,9 @@ pub struct Args {
     /// Copy what is in the source folders, and below them, with its permissions, times and links.
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
+    /// Go on past a file that cannot be copied, and save each as soon as it can be. A marker may then arrive without its output.
+    #[arg(short, long, requires = "recursive")]
+    keep_going: bool,
     #[command(flatten)]
     picking: Picking,
     /// Make the links that other users saved, even those that lead out of the folder.
@@ -125,11 +131,25 @@ async fn copy(
         if is_taken_for_new {
             copies.iter_mut().for_each(Copy::replace_nothing);
         } else {
-            ask_before_replacing(user_ctx, args.consent, to, &copies).await?;
+            match ask_before_replacing(user_ctx, args.consent, to, &copies).await {
+                // Whoever may only add can replace nothing but her own recent files, and the folders may be others'.
+                Err(error) if matches!(keel_cause(&error), Some(Error::Denied)) => {
+                    let folders = copies.iter_mut().filter(|it| it.in_keel().is_some_and(Address::is_folder));
+                    folders.for_each(Copy::replace_nothing);
+                }
+                asked => asked?,
+            }
         }
     }
     tell_findings(user_ctx, &args.picking.excludes()?, &excluded, &outward_links, true);
+    let holds_back = |error: &anyhow::Error| error.downcast_ref().is_none_or(Unstorable::holds_others_back);
+    let is_held = args.holding() != Holding::None && failures.iter().any(holds_back);
     failures.into_iter().for_each(|error| batch.add(Err(error)));
+    if is_held && !copies.is_empty() {
+        batch.add_undone(copies.len());
+        batch.add_error(Waits.into());
+        return Ok(Ended::ForGood);
+    }
     local_folders.retain(|(path, attributes)| {
         let prepared = path.prepare_folder(*attributes).with_context(|| format!("cannot create {path}"));
         prepared.map_err(|error| batch.add_error(error)).is_ok()
@@ -149,19 +169,14 @@ async fn copy(
         }
     }
     let progress = Progress::of(transfers.iter().map(Transfer::size));
-    let copier = Copier { user, labels: &labels, links: &links };
+    let copier = Copier { user, labels: &labels, links: &links, on_job: &|| progress.count_one() };
     let take = |done: Result<Done>| {
-        progress.count_one();
         if let (true, Ok(Done::Saved(to, _))) = (is_taken_for_new, &done) {
             saved.insert(to.path.clone());
         }
         batch.add(done.map(|done| line(user_ctx, done)));
     };
-    let undone = if args.recursive {
-        progress.shown_during(user_ctx, copier.copy_in_order(transfers, take)).await
-    } else {
-        progress.shown_during(user_ctx, copier.copy_each(transfers, take)).await
-    };
+    let undone = progress.shown_during(user_ctx, copier.copy(transfers, args.holding(), take)).await;
     batch.add_undone(undone);
     for (path, attributes) in local_folders.iter().rev().filter(|(_, attributes)| attributes.mode.is_some()) {
         let finished = path.finish_folder(*attributes).with_context(|| format!("cannot change {path}"));
@@ -250,6 +265,14 @@ impl Args {
             usage("--metadata and --content-type label what is saved in Keel")
         } else {
             self.picking.check(self.recursive, !from_keel)
+        }
+    }
+
+    fn holding(&self) -> Holding {
+        match (self.recursive && !self.keep_going, self.if_absent) {
+            (false, _) => Holding::None,
+            (true, true) => Holding::Absent,
+            (true, false) => Holding::All,
         }
     }
 

@@ -1,0 +1,118 @@
+//! Rule U5: many saves and deletes that are checked one by one, and then made in one block.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use keel_proof::bundle::{Bundled, bundle_id, is_bundle};
+use keel_proof::limits::OPEN_PUBLICATIONS;
+use keel_proof::overlap::Overlap;
+use keel_proof::provided::Names;
+use keel_proof::publication::Publication;
+use keel_proof::state::StagedChange;
+use keel_proof::{Hash, Key, Ledger, Op, Outcome, ProjectId, Refusal, Request, RequestId, Version};
+
+use crate::execution::{Execution, Step, Stop, require};
+
+/// A bundle that has been idle for this long gives its room to its author's next. A killed command may have left it.
+const GIVES_WAY_AFTER: Duration = Duration::from_secs(10);
+
+impl Execution {
+    /// Stages the version that a plain write would have made. The outcome has the number that it will get.
+    pub(crate) fn add_to_bundle(
+        &mut self,
+        request: &Request,
+        bundled: &Bundled,
+        mut staged: Version,
+        overlap: Option<Overlap>,
+    ) -> Step<Outcome> {
+        let (key, project) = (&request.key, request.key.project);
+        let folder = key.path.get(..bundled.folder_bytes.into()).ok_or(Refusal::Invalid)?;
+        require(
+            project != ProjectId::CATALOG && (folder.is_empty() || folder.ends_with('/')),
+            Refusal::Invalid,
+        )?;
+        require(self.rules.committee.range.has_all_below(&Key::new(project, folder)), Refusal::SpansRings)?;
+        let id = bundle_id(&request.author, bundled.nonce);
+        let mut others = self.state.publications(project)?;
+        let open = others.iter().position(|it| it.id == id).map(|at| others.remove(at));
+        let mut ending = Vec::from_iter(open.is_none().then(|| surplus_of(&others)).flatten());
+        let mut bundle = open.unwrap_or_else(|| self.new_publication(id, request.author, folder));
+        require(bundle.folder == folder, Refusal::Invalid)?;
+
+        staged.request = holding_shared_bytes(overlap);
+        let before = self.ledger(project)?;
+        let mut ledger = self.count_staged(&mut bundle, key, &staged)?;
+        if let Err(Stop::Refused(_)) = self.require_room(project, &before, &ledger) {
+            let now = self.steady_time();
+            let gives_way = |it: &&Publication| {
+                is_bundle(it.id) && it.author == request.author && it.touched + GIVES_WAY_AFTER <= now
+            };
+            ending.extend(others.iter().filter(gives_way).map(|it| it.id));
+        }
+        let ended = others.iter().filter(|it| ending.contains(&it.id));
+        self.require_room(project, &before, &self.without(project, ledger, ended))?;
+
+        self.end_publications(project, &mut ledger, |it| ending.contains(&it.id))?;
+        others.retain(|it| !ending.contains(&it.id));
+        self.state.stage(project, &bundle, &key.path[folder.len()..], &staged)?;
+        others.push(bundle);
+        self.keep_publications(project, ledger, &others)?;
+        Ok(Outcome::Saved(staged.number))
+    }
+
+    /// What a bundle has staged, if all that was checked then still holds. The request's own folder has been checked.
+    pub(crate) fn changes_of_bundle(
+        &self,
+        request: &Request,
+        bundle: &Publication,
+    ) -> Step<Vec<StagedChange>> {
+        require(request.key.path == bundle.folder, Refusal::Invalid)?;
+        let keeps_a_tree = matches!(&request.op, Op::Provided(provided) if provided.names != Names::Any);
+        let changes = self.state.bundled_changes(request.key.project, bundle)?;
+        for StagedChange { key, latest, staged } in &changes {
+            require(staged.number == self.number_after(latest.as_ref())?, Refusal::Overtaken)?;
+            if keeps_a_tree && staged.content.is_some() {
+                require(!self.would_clash(key)?, Refusal::Overtaken)?;
+            }
+        }
+        Ok(changes)
+    }
+
+    fn without<'a>(
+        &self,
+        project: ProjectId,
+        mut ledger: Ledger,
+        ended: impl Iterator<Item = &'a Publication>,
+    ) -> Ledger {
+        let range = &self.rules.committee.range;
+        for publication in ended.filter(|it| range.contains(&Key::new(project, &it.folder))) {
+            ledger.live_bytes = ledger.live_bytes.saturating_sub(publication.bytes);
+            ledger.records.uncount(publication.counted_records);
+        }
+        ledger
+    }
+}
+
+/// The bundle that must end before one more begins: the idlest of the author who has most.
+fn surplus_of(open: &[Publication]) -> Option<RequestId> {
+    let bundles = || open.iter().filter(|it| is_bundle(it.id));
+    if bundles().count() < OPEN_PUBLICATIONS {
+        return None;
+    }
+    let rank =
+        |one: &&Publication| (bundles().filter(|it| it.author == one.author).count(), Reverse(one.touched));
+    bundles().max_by_key(rank).map(|it| it.id)
+}
+
+/// A version gets its request when it is published. Until then that field holds what it shares with the latest (rule W20).
+fn holding_shared_bytes(overlap: Option<Overlap>) -> RequestId {
+    let mut hash = Hash::default();
+    hash.0[..size_of::<u64>()].copy_from_slice(&overlap.map_or(0, |it| it.bytes).to_le_bytes());
+    RequestId(hash)
+}
+
+/// Undoes [`holding_shared_bytes`].
+pub(crate) fn overlap_of(latest: Option<&Version>, staged: &Version) -> Option<Overlap> {
+    let bytes = u64::from_le_bytes(std::array::from_fn(|index| staged.request.0.0[index]));
+    Some(Overlap { of: latest?.number, with: staged.number, bytes }).filter(|_| bytes > 0)
+}

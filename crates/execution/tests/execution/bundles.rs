@@ -1,0 +1,126 @@
+//! Rule U5: a bundle makes all its changes in one block, or none, beside other writers.
+
+use std::time::Duration;
+
+use keel_proof::bundle::{Bundled, bundle_id};
+use keel_proof::content::Content;
+use keel_proof::grant::GrantChange;
+use keel_proof::limits::OPEN_PUBLICATIONS;
+use keel_proof::provided::Names;
+use keel_proof::publication::Publish;
+use keel_proof::*;
+
+use crate::ring::*;
+use crate::snapshots::sized;
+
+const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Overtaken);
+
+fn save_if(nonce: u64, condition: Condition, size: usize) -> Op {
+    let op = Op::Save { condition, content: Content::of_chunk(&vec![7; size]), metadata: Metadata::new() };
+    Op::Bundled(Bundled { nonce, folder_bytes: 2, op }.into()).with_names(Names::Tree)
+}
+
+fn bundled(nonce: u64, size: usize) -> Op {
+    save_if(nonce, Condition::Always, size)
+}
+
+fn publish(author: u32, nonce: u64, changes: u32) -> Op {
+    let publication = bundle_id(&public(author), nonce);
+    Op::Publish(Publish { publication, changes, era: Era(0) }).with_names(Names::Tree)
+}
+
+fn number(count: u64) -> Outcome {
+    Outcome::Saved(VersionNumber(count))
+}
+
+#[test]
+fn u5_nothing_shows_until_everything_does_whatever_else_is_written() {
+    let mut ring = Ring::with_project();
+    ring.put("d/a", 1);
+    assert_eq!(
+        ["d/a", "d/z"].map(|path| ring.run(OWNER, file(path), bundled(1, 10))),
+        [number(2), number(1)]
+    );
+    assert!(matches!(
+        ring.run(OWNER, file("d/a"), save_if(2, Condition::Absent, 1)),
+        Outcome::Conflict { .. }
+    ));
+    assert_eq!(["d/a", "e/a", "dd/a"].map(|path| ring.run(OWNER, file(path), bundled(1, 1))), [INVALID; 3]);
+    ring.put("d/other", 3);
+    assert_eq!([1, 3].map(|count| ring.run(OWNER, file("d/"), publish(OWNER, 1, count))), [OUTDATED; 2]);
+    assert_eq!(ring.present_files(), sized(&[("d/a", 1), ("d/other", 3)]));
+
+    assert_eq!([0, 1].map(|_| ring.run(OWNER, file("d/"), publish(OWNER, 1, 2))), [DONE, OVERTAKEN]);
+    assert_eq!(ring.present_files(), sized(&[("d/a", 10), ("d/other", 3), ("d/z", 10)]));
+    assert_eq!(ring.counted().bytes(), 24);
+}
+
+#[test]
+fn u5_a_bundle_can_begin_and_end_in_one_block() {
+    let mut ring = Ring::with_project();
+    let mut draft = ring.draft();
+    let ops = [("d/a", bundled(1, 1)), ("d/b", bundled(1, 2)), ("d/", publish(OWNER, 1, 2))];
+    let outcomes = ops.map(|(path, op)| draft.push(ring.entry(OWNER, file(path), op)));
+    assert_eq!(outcomes, [Ok(number(1)), Ok(number(1)), Ok(DONE)]);
+    ring.commit(draft);
+    assert_eq!((ring.present_files(), ring.counted().bytes()), (sized(&[("d/a", 1), ("d/b", 2)]), 3));
+}
+
+#[test]
+fn u5_a_write_to_a_staged_name_ends_it() {
+    for rival in ["d/a/b", "d/a/b/c", "d/a"] {
+        let mut ring = Ring::with_project();
+        ["d/a/b", "d/z"].into_iter().for_each(|path| _ = ring.run(OWNER, file(path), bundled(1, 10)));
+        ring.put(rival, 1);
+        assert_eq!(ring.run(OWNER, file("d/"), publish(OWNER, 1, 2)), OVERTAKEN, "{rival}");
+        assert_eq!(ring.present_files(), sized(&[(rival, 1)]));
+    }
+}
+
+#[test]
+fn u5_an_adder_bundles_only_what_she_may_save_and_only_while_she_may() {
+    let mut ring = Ring::with_project();
+    ring.put("d/theirs", 1);
+    let grant = |right| {
+        Op::Grant(
+            GrantChange { who: public(GUEST), folder: "d/".into(), right, until: None, link: None }.into(),
+        )
+    };
+    assert_eq!(ring.run(OWNER, file(""), grant(Some(Right::Add))), DONE);
+    let outcomes = ["d/theirs", "e/a", "d/a"].map(|path| ring.run(GUEST, file(path), bundled(1, 2)));
+    assert_eq!(outcomes, [DENIED, DENIED, number(1)]);
+    assert_eq!(ring.run(OWNER, file("d/"), publish(GUEST, 1, 1)), DENIED);
+    assert_eq!(ring.run(GUEST, file("d/"), publish(GUEST, 1, 1)), DONE);
+
+    assert_eq!(ring.run(GUEST, file("d/b"), bundled(2, 2)), number(1));
+    assert_eq!(ring.run(OWNER, file(""), grant(None)), DONE);
+    assert_eq!(ring.run(GUEST, file("d/"), publish(GUEST, 2, 1)), DENIED);
+    assert_eq!(ring.present_files(), sized(&[("d/a", 2), ("d/theirs", 1)]));
+}
+
+#[test]
+fn u5_one_authors_bundles_end_neither_anothers_nor_a_publication() {
+    let mut ring = Ring::with_project();
+    ring.run(OWNER, file(""), Op::Share { grants: vec![(public(GUEST), Some(Right::Write))] });
+    let publication = ring.begin_publication(OWNER, "p/");
+    ring.run(OWNER, file("d/a"), bundled(1, 1));
+    (0..2 * OPEN_PUBLICATIONS as u64).for_each(|nonce| _ = ring.run(GUEST, file("d/b"), bundled(nonce, 1)));
+    assert_eq!(ring.counted().bytes(), OPEN_PUBLICATIONS as u64);
+    assert_eq!(ring.run(OWNER, file("d/"), publish(OWNER, 1, 1)), DONE);
+    assert_eq!(
+        ring.run(OWNER, file("p/"), Op::Publish(Publish { publication, changes: 0, era: Era(0) })),
+        DONE
+    );
+}
+
+#[test]
+fn u5_a_killed_commands_bundle_gives_its_room_to_the_next() {
+    let mut ring = Ring::with_project();
+    ring.set(Setting::Quota(Some(100_000)));
+    assert_eq!(ring.run(OWNER, file("d/a"), bundled(1, 60_000)), number(1));
+    assert_eq!(ring.run(OWNER, file("d/a"), bundled(2, 60_000)), Outcome::Refused(Refusal::Quota));
+    ring.wait(Duration::from_secs(11));
+    assert_eq!(ring.run(OWNER, file("d/a"), bundled(2, 60_000)), number(1));
+    assert_eq!([1, 2].map(|nonce| ring.run(OWNER, file("d/"), publish(OWNER, nonce, 1))), [OVERTAKEN, DONE]);
+    assert_eq!(ring.counted().bytes(), 60_000);
+}
