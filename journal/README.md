@@ -65,7 +65,8 @@ Language models wrote every entry, and made every review and check that one repo
 - [The basis of an overwrite](the-basis-of-an-overwrite.md): when a mount keeps a colleague's version as a copy
 - [One small library](one-small-library.md): open files, a cache, and one fresh round for a job
 - [One door](one-door.md): plans, consent, and the rules that moved out of the interfaces
-- [Guards](guards.md): the ring checks what an update used to read first, and a design for leases
+- [Guards](guards.md): the ring checks what an update used to read first
+- [Leases](leases.md): locks are kept in the ring, which checks them on moves and on their holders' saves
 - [One budget for a gateway](one-budget-for-a-gateway.md): the gateways on the library, and downloads that never wait for memory
 - [Serving outsiders](serving-outsiders.md): a public gateway, and what tokens and certificates would have leaked
 - [Python, and jobs](python.md): surviving a fork, `keel run`, and hashing outside the lock

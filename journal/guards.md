@@ -1,7 +1,7 @@
 # Guards
 
 **Decided:** the ring checks what an update used to read first. An update may have guards on other paths (rule X7), and the library's saves, moves and publications refuse to give a file and a folder one name (X8), even between rings (X9). A call makes one fresh round. The kernel keeps a folder's name for 0.1 s.
-**Status:** holds. A mount's saves are exempt from X8, and its locks are still files: see [Next](#next).
+**Status:** holds. A mount's saves are exempt from X8: see [Next](#next). Its locks have since become [leases](leases.md).
 **Code:** `proof/src/files/provided.rs`, `execution/src/provided.rs`, `client/src/handle/tree.rs`, `mount/src/volume/{rename/guarded,kept_names}.rs`.
 
 ## The problem
@@ -79,19 +79,3 @@ The calls that remain over 00a1d654's are lookups of files, which MT3 needs. Wha
 **S3's upload of one part** is three calls that each wait for a certificate, so 4.5 is its floor. To reach 3.3, `CreateMultipartUpload` must answer without the ring: the id would be a signed `BeginUpload`, and the first part would follow it by X6. A denial would then show only at the first part, and `ListMultipartUploads` at another gateway could lack the upload.
 
 **`publish`** is three updates in turn. Its last could follow the stagings by X6, but a publication cannot see what was staged in its own block.
-
-### Locks as leases in the ring
-
-This is a design, and none of it is built.
-
-- **State.** A new part of a project, keyed by path and holder, so that it splits and is shed as the files are. A lease has its author, the mount's token, whether it is shared, its end in steady time, and its era. So a recovery voids it with no further code. It makes no version, and does not count against the quota. An author may have 4,096 in a project's ring. A chore drops those that have lapsed.
-- **`Op::Lease { holder, want }`**, where `want` is exclusive, shared or none, takes, renews or ends one. The ring refuses it while a rival has not lapsed, and says until when. That replaces the shares, the rivals and `must_give_way`. The outcome is the file's latest version, and its certificate raises the floor. So a granted lock has brought its file up to date (PU7), in 1.5 round trips where it takes 2.6 now. In a split project the holder still needs a round of the other rings.
-- **Ending a lease follows the last save by X6,** so an unlock does not wait for that save's answer.
-- **A move is refused** if another holder has a lease on its source, and takes its own holder's leases along. A file's lease is in the file's ring, so this needs no guard and no second way. `for_moving`, `outwait_locks`, `lease_new_names` and `Guard::NoLease` go.
-- **A save is not refused** for another's lease, since locks are advisory, and `keel cp` must not hang on a dead mount. The holder's saves carry a new guard, *I hold this lease*. So a holder that has lapsed gets a conflict's copy, where today it learns that later.
-- **A folder's move of many requests** takes a lease on each of its two prefixes, in every ring that holds part of them, in the order of the rings. Keep those in one short list for the project, as publications are, which both halves of a split inherit. A lock checks that list, and a prefix's lease checks for leases below.
-- **Waiting** needs `Query::Leases(prefix)`, at the nearest server. It also serves `F_GETLK` and read-only mounts.
-- **An exclusive create** is a save with the same refusal, and takes no lease. Its certificate is the round that makes what follows fresh, and its removal already has a place in the order of closes.
-- **`.keel-locks`** stays in old projects, as deleted names. Keep `is_lease` for reading those, and delete the rest.
-
-Build it in this order: the state and the operation, with `execution`'s tests; the fake in `mount/src/tests`; `leases.rs`; the renames. The tests in `locks.rs` and `shares.rs` should pass unchanged.

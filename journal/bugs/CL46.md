@@ -1,6 +1,6 @@
 # CL46: while a split project's first ring is down, a mount of another ring's folder can rename nothing
 
-**State:** open. No fix has been built.
+**State:** fixed
 
 **Found by:** a model, testing clients.
 
@@ -14,17 +14,8 @@ Since the fix of [FM10a](FM10a.md), a rename takes a lease, so that it cannot pa
 
 ## Fix
 
-None. Two were weighed:
-
-- **Rename without the lease if its ring does not answer.** A site that still reaches that ring could then lock the file as it moves, which is FM10a.
-- **Keep each lease in its file's ring.** A lease would need a name beside its file, which every listing, copy and publication must pass over. A folder's rename would have to find leases in several rings, and a split could part a lease from its file. Mounts that look in different places would not exclude each other, so all would have to be upgraded at once.
-
-The second is the real fix, and is large. The error is true, and nothing is lost.
-
-## Cost
-
-Renames wait for that ring's quorum.
+A file's lease is now kept by the file's own ring, which checks it as it moves the file: see [leases](../leases.md). A rename of a file takes none.
 
 ## Tests
 
-`audit/bugs/CL46.py` shows it.
+`a_rename_that_meets_no_lock_is_one_update_and_takes_no_lease`, and `each_half_of_a_split_keeps_the_leases_that_bear_on_it`. The bug's script passed before it was deleted.

@@ -1,11 +1,11 @@
 # GU2: copying a folder that held one S3 pair made new, unrelated pairs
 
-**State:** fixed, but for GU2a. A model found it.
+**State:** fixed. A model found it.
 
 A *pair* is a file and a folder of one name. Python turned the check of names off for a whole copy if its source had one. The library turned it off for the folders above a pair too, so `cp -r` onto a file's name succeeded.
 
-Python now names the pairs that it keeps. An update at or below a pair carries guards that no file has the name of a folder above that pair, for up to 16 folders.
+Python now names the pairs that it keeps, and an update lists them for the ring, which checks every other name.
 
-**Still open, as GU2a,** from reading the code: a guard cannot name a path in another ring, and a move is exempt as a whole if one of its paths is. A cure would have the update tell the ring which name is exempt.
+The first fix sent guards for the folders above a pair. That left GU2a: a guard cannot name a path in another ring, and a move was exempt as a whole. With the list, a clearing must check only its own name, or a pair above it would refuse it. `an_update_that_keeps_a_pair_makes_no_other` has both cases.
 
 Test: `test_a_copy_keeps_a_pair_and_makes_no_other`.

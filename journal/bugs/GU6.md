@@ -1,9 +1,9 @@
 # GU6: two sites both rename one folder, and both succeed
 
-**State:** open. A model found it.
+**State:** fixed. A model found it.
 
-One gets the files, and the other a new, empty folder. No bytes are lost. It showed in 2 of 20 races, and in none of 20 if the folder had a marker.
+One got the files, and the other a new, empty folder. A rename first saved a marker under the old name if there was none. After the other site's move, that made the folder again.
 
-The cause, from reading the code: `rename_here` first saves a marker under the old name if there is none. After the other site's move, that makes the folder again. A guard on that save, that the folder still has a file, may cure it.
+The marker was there so that two folders which are renamed to one name would conflict. The guard that the new name is empty, or its lease, already does that. So the save is gone, and such a rename is one update shorter.
 
-`audit/bugs/GU6.sh` shows it, and can miss it.
+Tests: `of_two_sites_only_one_renames_a_folder_that_has_no_marker`, and the one after it.

@@ -241,6 +241,9 @@ impl Error {
                 | Refusal::SpansRings
                 | Refusal::Overtaken
                 | Refusal::Guard
+                | Refusal::Leased(_)
+                | Refusal::Lapsed
+                | Refusal::TooManyLeases
                 | Refusal::Clash(_)
                 | Refusal::Uncleared(_)
                 | Refusal::InSnapshot

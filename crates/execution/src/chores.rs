@@ -24,6 +24,9 @@ impl Execution {
                 ChoreKind::MoveOldDeletes(path) => self.move_old_deletes(Key::new(chore.project, path))?,
                 _ if !self.rules.committee.range.meets(chore.project) => {}
                 ChoreKind::Unpin(reached) => steps -= self.unpin_some(chore.project, reached, steps)?,
+                ChoreKind::DropOldLeases(walk) => {
+                    steps -= self.drop_old_leases(chore.project, walk, steps)?
+                }
                 ChoreKind::EndIdlePublications => self.end_idle_publications(chore.project)?,
             }
             if steps == 0 {

@@ -26,6 +26,7 @@ impl Rules {
                 | Op::Stage(_)
                 | Op::Publish(_)
                 | Op::ClearName(_)
+                | Op::Lease(_)
         );
         // These never read what they have written.
         let changes = match request.op.plain() {

@@ -220,6 +220,11 @@ impl Execution {
         self.weight += changes as usize * ENTRY_WEIGHT;
     }
 
+    /// Counts a lookup that the entry's size does not show, so that a long search ends its batch.
+    pub(crate) fn weigh_lookup(&mut self) {
+        self.weight += ENTRY_WEIGHT / 8;
+    }
+
     /// Executes an admitted entry, and records its outcome. An invalid entry changes nothing.
     pub(crate) fn apply(&mut self, key: RequestKey, entry: &Entry) -> Result<Outcome, Error> {
         if self.is_closed() {
@@ -288,6 +293,7 @@ impl Execution {
             Op::DeleteFiles(files) => return self.delete_files(id, request, files),
             Op::Call(call) => return self.call(id, request, call),
             Op::Guarded(guarded) => return self.guarded(id, request, guarded),
+            Op::Lease(change) => self.change_lease(request, change)?,
             Op::ClearName(_) => self.clear_name(id, request)?,
             Op::Share { grants } => self.share(request, grants)?,
             Op::Grant(change) => self.grant(request, change)?,

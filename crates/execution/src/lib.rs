@@ -36,6 +36,7 @@ mod guests;
 mod import;
 mod invitations;
 mod join;
+mod leases;
 mod moves;
 mod overlaps;
 mod pins;

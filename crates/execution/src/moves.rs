@@ -37,7 +37,9 @@ impl Execution {
             let deleted = self.next_version(id, request, Some(moved), None, Metadata::new())?;
             writes.extend([(to, target, saved), (from, source, deleted)]);
         }
+        let lapsed = self.require_movable(request, moves)?;
         self.supersede_all(project, &writes)?;
+        self.pass(lapsed)?;
         self.state.note_move(project, self.time)?;
         Ok(Outcome::Saved(writes.first().map(|(.., saved)| saved.number).unwrap_or_default()))
     }

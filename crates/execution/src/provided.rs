@@ -27,7 +27,7 @@ impl Execution {
         // Otherwise a refusal would tell a stranger which files there are.
         self.authorize(request, Right::Write)?;
         for guard in &provided.guards {
-            self.check_guard(request.key.project, guard)?;
+            self.check_guard(request, guard)?;
         }
         let room = if provided.names == Names::Any { Room::Free } else { self.require_no_clash(request)? };
         // Only a bundle's folder can be undecided, and that is cleared when it is published.
@@ -44,9 +44,9 @@ impl Execution {
         Ok(self.state.note_clearing(request.key.project, id)?)
     }
 
-    fn check_guard(&self, project: ProjectId, guard: &Guard) -> Step {
+    fn check_guard(&self, request: &Request, guard: &Guard) -> Step {
         let range = &self.rules.committee.range;
-        let key = Key::new(project, guard.path());
+        let key = Key::new(request.key.project, guard.path());
         match guard {
             Guard::Path(_, condition) => {
                 require(range.contains(&key), Refusal::SpansRings)?;
@@ -56,17 +56,26 @@ impl Execution {
                 require(range.has_all_below(&key), Refusal::SpansRings)?;
                 require(!self.state.lives_below(range, &key)?, Refusal::Guard)
             }
+            Guard::Leased(_) => {
+                require(range.contains(&key), Refusal::SpansRings)?;
+                self.require_own_lease(request, &key)
+            }
+            // The move itself looks for the leases.
+            Guard::Unleased(_) => {
+                require(matches!(request.op.plain(), Op::Move(_)), Refusal::Invalid)?;
+                require(range.has_all_below(&key), Refusal::SpansRings)
+            }
         }
     }
 
     /// For whoever must keep to a tree, whatever her request says. Between rings that takes a request that says so.
     pub(crate) fn require_a_tree(&self, request: &Request) -> Step {
-        if matches!(&request.op, Op::Provided(provided) if provided.names != Names::Any)
+        if matches!(&request.op, Op::Provided(provided) if provided.names != Names::Any && provided.pairs.is_empty())
             || self.is_live_here(request.key.project, &request.key.path)?
         {
             return Ok(());
         }
-        match self.room_for(request.key.project, &request.key.path, &[])? {
+        match self.room_for(request.key.project, &request.key.path, &[], |_| false)? {
             Room::Free => Ok(()),
             Room::Undecided => Err(Refusal::SpansRings.into()),
             Room::Taken(bytes) => Err(Refusal::Clash(Clash { path: 0, name_bytes: bytes as u16 }).into()),
@@ -83,7 +92,12 @@ impl Execution {
         let moves = if let Op::Move(moves) = request.op.plain() { &moves[..] } else { &[] };
         let mut all = Room::Free;
         for (index, path) in request.made_paths().enumerate() {
-            match self.room_for(request.key.project, path, moves)? {
+            let is_exempt = |name_bytes| match &request.op {
+                Op::Provided(provided) => provided.keeps_pair(index, name_bytes),
+                // Each folder above a name that is cleared has a clearing of its own.
+                _ => name_bytes + 1 < path.len(),
+            };
+            match self.room_for(request.key.project, path, moves, is_exempt)? {
                 Room::Free => {}
                 // A file that exists can be saved again, even if S3 has given its name to a folder too.
                 _ if self.is_live_here(request.key.project, path)? => {}
@@ -97,7 +111,13 @@ impl Execution {
     }
 
     /// Most paths take one lookup, in the leaf that their save changes: it finds a neighbour in the same folder.
-    fn room_for(&self, project: ProjectId, path: &str, moves: &[Move]) -> Result<Room, MissingNode> {
+    fn room_for(
+        &self,
+        project: ProjectId,
+        path: &str,
+        moves: &[Move],
+        is_exempt: impl Fn(usize) -> bool,
+    ) -> Result<Room, MissingNode> {
         let range = &self.rules.committee.range;
         let is_file = !path.is_empty() && !path.ends_with('/');
         let mut below = Key::new(project, path);
@@ -107,7 +127,7 @@ impl Execution {
         let past = [below.path.as_bytes(), &[u8::MAX]].concat();
         let neighbour = self.state.last_file_before(range, project, &past)?;
         let mut room = Room::Free;
-        if is_file {
+        if is_file && !is_exempt(path.len()) {
             let is_below = neighbour.as_ref().is_some_and(|(it, _)| it.starts_with(below.path.as_bytes()));
             if is_below && self.state.lives_below(range, &below)? {
                 return Ok(Room::Taken(path.len()));
@@ -126,7 +146,7 @@ impl Execution {
             let is_elsewhere = !range.contains(&Key::new(project, name));
             // A file may move into a new folder of its own name.
             let stays = self.is_live_here(project, name)? && moves.iter().all(|moved| moved.from != name);
-            if !is_elsewhere && !stays {
+            if is_exempt(name.len()) || (!is_elsewhere && !stays) {
                 continue;
             }
             if self.state.lives_below(range, &Key::new(project, folder))? {

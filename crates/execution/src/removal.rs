@@ -132,6 +132,7 @@ impl Execution {
         }
         if self.follows(Ruleset::FOURTH) {
             self.state.clear_grants(project)?;
+            self.state.clear_leases(project)?;
         }
         Ok(self.state.set_note(Note::Owners(project), &0_u64)?)
     }

@@ -66,6 +66,7 @@ fn weight_with(entry: &Entry, per_label: usize) -> usize {
         | Op::Call(_)
         | Op::Move(_)
         | Op::Stage(_)
+        | Op::Lease(_)
         | Op::DeleteFiles(_) => 1,
         // The ring also notes when each key's right was decided.
         Op::Guarded(_) => 2 * WEIGHT_PER_BYTE,

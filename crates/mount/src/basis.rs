@@ -187,6 +187,13 @@ impl Known {
         user.basis.take_if(|basis| *basis == Basis::OldWrite && user.last_overwrite < Some(since));
     }
 
+    /// A lock of this process has brought the file up to date for all who have it open.
+    pub fn note_update_by_lock(&mut self, locker: Option<Process>) {
+        for process in [self.authors(), &[locker]].concat() {
+            self.user(process).basis = Some(Basis::Read);
+        }
+    }
+
     /// This writer is known to take no bytes from other programs. Only a basis of its own can be old.
     pub fn note_fresh_start(&mut self, writer: Option<Process>) {
         self.user(writer).basis.get_or_insert(Basis::Write);

@@ -10,21 +10,19 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use keel::exact::lease::{LeaseChange, LeaseKind, Want};
 use keel::exact::{
-    Content, Exact, LEASES, MOUNT_LABEL as LABEL, News, Part, Renaming, RequestKey, Round, Upload,
+    Content, Exact, Guard, MOUNT_LABEL as LABEL, News, Part, Renaming, RequestKey, Round, Upload,
 };
 use keel::raw::PLACE_LABEL;
-use keel::{Attributes, Condition, Entry, ErrorKind, Kind, Project, Timestamp, Version, VersionNumber};
+use keel::{Attributes, Entry, ErrorKind, Project, Timestamp, Version, VersionNumber};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::AsyncRead;
 use tokio_util::io::StreamReader;
 
 use crate::journal::{Attempt, Contents, Source, Token};
-use crate::remote::{
-    Guard, Holder, Item, Label, Reader, Remote, Request, SHARES, Save, Stored, Turn, Uploaded, is_of_leases,
-};
-use crate::tree::folders_of;
+use crate::remote::{Holder, Item, Label, LeaseName, Reader, Remote, Request, Save, Stored, Turn, Uploaded};
 use crate::{Error, Result};
 
 /// A changed file of up to this size is uploaded whole, which takes fewer round trips. Of a larger one, only the blocks
@@ -41,9 +39,6 @@ const SLOW_READ: Duration = Duration::from_secs(3);
 
 const MARKERS_AT_ONCE: usize = 128;
 
-/// Folders that lie deeper share their leases' folder, whose path is thus short enough.
-const LEASE_DEPTH: usize = 32;
-
 pub struct Cluster {
     pub project: Project,
     pub exact: Exact,
@@ -51,6 +46,8 @@ pub struct Cluster {
     pub is_writable: bool,
     pub is_recovered: Arc<AtomicBool>,
     pub last_place: AtomicU64,
+    pub holder: Option<Holder>,
+    pub last_serial: AtomicU64,
 }
 
 impl Cluster {
@@ -59,6 +56,12 @@ impl Cluster {
         let micros = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         self.last_place.fetch_max(micros, Relaxed);
         self.last_place.fetch_add(1, Relaxed)
+    }
+
+    /// The next mount at this folder has the same holder only if the machine has not been restarted, and so the same clock.
+    fn next_serial(&self) -> u64 {
+        self.last_serial.fetch_max(self.now().as_micros() as u64, Relaxed);
+        self.last_serial.fetch_add(1, Relaxed)
     }
 
     fn stored(&self, path: &str, version: &Version) -> Option<Stored> {
@@ -133,21 +136,18 @@ impl Remote for Cluster {
     }
 
     async fn changes(&self) -> Option<Vec<News>> {
-        let news = self.exact.changes(&self.top, MOST_CHANGES).await?;
-        Some(Vec::from_iter(news.into_iter().filter(|news| !is_of_leases(&news.path))))
+        self.exact.changes(&self.top, MOST_CHANGES).await
     }
 
     async fn find(&self, path: &str) -> Result<Option<Item>> {
-        let entry = or_none(self.project.stat(path).await)?.filter(|_| !is_of_leases(path));
+        let entry = or_none(self.project.stat(path).await)?;
         Ok(self.shown(Vec::from_iter(entry)).await.pop())
     }
 
     async fn list(&self, folder: &str, most: usize) -> Result<Option<Vec<Item>>> {
         let Some(entries) = self.exact.list(folder, most).await? else { return Ok(None) };
-        let (files, folders): (Vec<_>, Vec<_>) = entries
-            .into_iter()
-            .filter(|entry| !is_of_leases(&entry.path))
-            .partition(|entry| entry.version.is_some());
+        let (files, folders): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|entry| entry.version.is_some());
         // A listing names a folder without its marker. One that has gone since stays, or it would be under neither name.
         let folders = stream::iter(folders).map(|folder| async move {
             Ok::<_, Error>(self.find(&folder.path).await?.unwrap_or_else(|| self.item(folder)))
@@ -198,11 +198,12 @@ impl Remote for Cluster {
     }
 
     async fn save(&self, save: Save<'_>, turn: Turn<'_>) -> Result<(VersionNumber, Content)> {
-        let upload = self.uploaded(save.path, save.contents, save.uploaded).await?;
+        let mut upload = self.uploaded(save.path, save.contents, save.uploaded).await?;
         let mut labels = save.attributes.to_labels();
         labels.extend(save.label.map(|label| (LABEL.into(), label_text(label).into_bytes().into())));
-        if !is_of_leases(save.path) {
-            labels.insert(PLACE_LABEL.into(), self.next_place().to_string().into_bytes().into());
+        labels.insert(PLACE_LABEL.into(), self.next_place().to_string().into_bytes().into());
+        if save.needs_lease {
+            upload = upload.provided(vec![Guard::Leased(save.path.into())]);
         }
         Ok(self.exact.commit_in_turn(save.path, upload, save.replaces, labels, in_keel(turn)).await?)
     }
@@ -211,31 +212,31 @@ impl Remote for Cluster {
         Ok(self.exact.remove_in_turn(path, version, in_keel(turn)).await?)
     }
 
-    async fn round_of_leases(&self) -> Result<()> {
-        Ok(Exact::new(self.project.clone()).round(&format!("{LEASES}/")).await.map(drop)?)
+    fn is_in_one_ring(&self) -> bool {
+        self.exact.is_in_one_ring(&self.top)
     }
 
-    async fn lease(&self, path: &str) -> Result<(VersionNumber, Option<(Holder, Timestamp)>)> {
-        let Some(latest) = self.exact.latest_version(&lease_of(path)).await? else {
-            return Ok((VersionNumber(0), None));
-        };
-        Ok((latest.number, holder_of(&latest)))
+    async fn others_lease(&self, path: &str) -> Result<Option<LeaseKind>> {
+        Ok(self.exact.others_lease(path, self.holder).await?)
     }
 
-    async fn leases_below(&self, folder: &str) -> Result<Vec<(Holder, Timestamp)>> {
-        let entries = or_none(self.project.walk(&folder_of_lease(folder)).collect().await)?;
-        Ok(Vec::from_iter(entries.into_iter().flatten().filter_map(|entry| holder_of(&entry.version?))))
-    }
-
-    async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()> {
-        let path = &lease_of(path);
-        let Some(Holder(holder)) = holder else { return self.remove(path, replaces, Turn::ANY).await };
-        let attempt = Attempt { revision: 0, run: 0 };
-        let label = Some(Label { token: Token(holder), attempt, replaces: Some(replaces) });
-        let (attributes, contents) = (Attributes::bare(Kind::File), &Contents::default());
-        self.save(Save { path, replaces, attributes, contents, uploaded: None, label }, Turn::ANY)
+    async fn change_lease(&self, name: &LeaseName, holder: Holder, want: Want) -> Result<()> {
+        let LeaseName { path, kind } = name.clone();
+        if !self.exact.can_guard(&path, &[]) {
+            let why = "locks and folders' renames need the cluster's upgrade, which is not finished";
+            return Err(Error::Refused(Errno::NOLCK, why.into()));
+        }
+        match self
+            .exact
+            .change_lease(LeaseChange { path, kind, holder, serial: self.next_serial(), want })
             .await
-            .map(drop)
+        {
+            Ok(()) => Ok(()),
+            Err(error) => Err(match Error::from(error) {
+                Error::Conflict => Error::Unavailable("another mount has this one's name".into()),
+                error => error,
+            }),
+        }
     }
 
     async fn copy(&self, file: &Renaming, replaces: VersionNumber, label: Label) -> Result<()> {
@@ -261,7 +262,7 @@ impl Remote for Cluster {
     }
 
     fn can_guard(&self, path: &str, guards: &[Guard]) -> bool {
-        self.exact.can_guard(path, &guards_in_keel(guards))
+        self.exact.can_guard(path, guards)
     }
 
     async fn rename_provided(
@@ -270,8 +271,8 @@ impl Remote for Cluster {
         guards: &[Guard],
         after: Option<Request>,
     ) -> Result<Vec<VersionNumber>> {
-        match self.exact.rename_provided(files, guards_in_keel(guards), request_in_keel(after)).await {
-            // The ring has split, and may only have lost the leases.
+        match self.exact.rename_provided(files, guards.into(), request_in_keel(after)).await {
+            // The ring has split, and may only have lost what a guard names.
             Err(error) if error.kind() == ErrorKind::CrossesRings => Err(Error::Conflict),
             moved => Ok(moved?),
         }
@@ -326,38 +327,11 @@ fn request_in_keel(request: Option<Request>) -> Option<RequestKey> {
     request.map(|request| *request.downcast_ref().expect("`on_sent` was given it"))
 }
 
-fn guards_in_keel(guards: &[Guard]) -> Vec<keel::exact::Guard> {
-    use keel::exact::Guard::{NothingBelow, Path};
-    Vec::from_iter(guards.iter().map(|guard| match guard {
-        Guard::NoLease(name) => Path(lease_of(name), Condition::Absent),
-        Guard::NoLeaseBelow(folder) => NothingBelow(folder_of_lease(folder)),
-        Guard::EmptyFolder(folder) => NothingBelow(folder.clone()),
-    }))
-}
-
 fn or_none<T>(result: keel::Result<T>) -> keel::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
-}
-
-fn lease_of(path: &str) -> String {
-    format!("{}{:016x}.lock", folder_of_lease(path), crc_fast::crc64_nvme(path.as_bytes()))
-}
-
-/// Leases lie in folders as their files do, so that a rename finds all those below one.
-fn folder_of_lease(path: &str) -> String {
-    let part = |folder: &str| format!("{:016x}/", crc_fast::crc64_nvme(folder.as_bytes()));
-    let shares = folders_of(path).skip(LEASE_DEPTH).filter(|folder| folder.ends_with(SHARES));
-    format!("{LEASES}/{}", String::from_iter(folders_of(path).take(LEASE_DEPTH).chain(shares).map(part)))
-}
-
-fn holder_of(lease: &Version) -> Option<(Holder, Timestamp)> {
-    let label = lease.metadata.get(LABEL).and_then(|label| parse_label(label));
-    // A lease that was copied or restored is nobody's.
-    let label = label.filter(|label| label.replaces.is_some_and(|it| lease.number.follows(it)));
-    lease.content.and(label).map(|it| (Holder(it.token.0), lease.time.into()))
 }
 
 fn label_text(Label { token, attempt, replaces }: Label) -> String {
@@ -420,14 +394,6 @@ mod tests {
         for (text, replaces) in [("a-b-c", None), ("a-b-c-d", Some(VersionNumber(13)))] {
             let label = Label { token: Token(10), attempt: Attempt { run: 11, revision: 12 }, replaces };
             assert_eq!((parse_label(text.as_bytes()), &*label_text(label)), (Some(label), text));
-        }
-    }
-
-    #[test]
-    fn each_files_shares_have_a_folder_of_their_own_however_deep_it_lies() {
-        for folder in [0, LEASE_DEPTH, 400].map(|depth| "d/".repeat(depth)) {
-            let [one, other] = ["a", "b"].map(|name| folder_of_lease(&format!("{folder}{name}{SHARES}")));
-            assert!(one != other && one.starts_with(&folder_of_lease(&folder)) && one.len() < 900);
         }
     }
 

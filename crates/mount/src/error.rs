@@ -2,6 +2,8 @@
 
 use std::io;
 
+use keel::exact::lease::Rival;
+use keel::exact::{Cause, Refusal};
 use rustix::io::Errno;
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -19,6 +21,11 @@ pub enum Error {
     /// It reached the ring before the request that it names, or that one has failed. It will never apply.
     #[error("an earlier change has not been saved")]
     Early,
+    /// Another holder's lease is in the way.
+    #[error(transparent)]
+    Leased(Rival),
+    #[error("its lock has lapsed, so another site may have taken it")]
+    Lapsed,
     /// The same call may succeed later. An update may have applied, or may yet.
     #[error("{0}")]
     Unavailable(String),
@@ -43,6 +50,8 @@ impl Error {
             Self::Refused(LOSS, _) | Self::Unavailable(_) | Self::Early => Errno::IO,
             Self::Posix(errno) | Self::Refused(errno, _) => *errno,
             Self::Conflict => Errno::STALE,
+            Self::Leased(_) => Errno::BUSY,
+            Self::Lapsed => Errno::NOLCK,
         }
     }
 }
@@ -58,14 +67,20 @@ impl From<io::Error> for Error {
 impl From<keel::Error> for Error {
     fn from(error: keel::Error) -> Self {
         use keel::ErrorKind::*;
+        match error.as_raw() {
+            Cause::Refused(Refusal::Early) => return Self::Early,
+            Cause::Refused(Refusal::Leased(rival)) => return Self::Leased(*rival),
+            Cause::Refused(Refusal::Lapsed) => return Self::Lapsed,
+            Cause::Refused(Refusal::TooManyLeases) => return Self::Refused(Errno::NOLCK, error.to_string()),
+            _ => {}
+        }
         let errno = match error.kind() {
             Conflict => return Self::Conflict,
             CrossesRings => return Errno::XDEV.into(),
-            _ if keel::exact::is_early(&error) => return Self::Early,
             Unavailable | OutcomeUnknown => return Self::Unavailable(error.to_string()),
             Denied => Errno::ACCESS,
             Quota => Errno::DQUOT,
-            _ if matches!(error.as_raw(), keel::exact::Cause::Rewound { .. }) => LOSS,
+            _ if matches!(error.as_raw(), Cause::Rewound { .. }) => LOSS,
             _ => Errno::IO,
         };
         Self::Refused(errno, error.to_string())

@@ -58,6 +58,8 @@ struct Rounds {
     proved: Stamp,
     last: Round,
     open: usize,
+    /// Whatever is shown needs a round that began at this time or later.
+    required: Duration,
     last_begun: Duration,
     last_used: Duration,
     last_ended: Duration,
@@ -114,6 +116,7 @@ impl Freshness {
             proved,
             last,
             open: 0,
+            required: Duration::ZERO,
             last_begun: now,
             last_used: now,
             last_ended: now,
@@ -147,6 +150,17 @@ impl Freshness {
             rounds.last_used = now;
             false
         });
+    }
+
+    pub fn require_round_since(&self, time: Duration) {
+        self.rounds.send_if_modified(|rounds| {
+            rounds.required = rounds.required.max(time);
+            false
+        });
+    }
+
+    pub fn required_round(&self) -> Duration {
+        self.rounds.borrow().required
     }
 
     /// How long a call that can do without Keel should wait for it.

@@ -10,8 +10,8 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -54,6 +54,7 @@ pub struct Shared {
     pub next_handle: AtomicU64,
     /// The requests that may be waiting for a lock. A signal ends such a wait.
     pub waiting: Mutex<std::collections::HashMap<RequestId, CancellationToken>>,
+    pub kernel: OnceLock<Notifier>,
 }
 
 /// Gives the value, or replies with the error and returns. With a `Shared` and an inode, the error is a volume's.
@@ -97,7 +98,8 @@ impl Fuse {
             let interrupt = waits.then(|| shared.waiting.lock().entry(id).or_default().clone());
             let locked = shared.volume.lock(inode.0, lock, interrupt.as_ref()).await;
             shared.waiting.lock().remove(&id);
-            or_reply!(reply, shared, inode, locked);
+            let is_refreshed = shared.refresh_kernel(inode).await;
+            or_reply!(reply, shared, inode, locked.and(is_refreshed));
             reply.ok();
         });
     }
@@ -111,6 +113,24 @@ impl Shared {
             (self.tell)(Message::Failure { path: self.volume.path(inode).unwrap_or_default(), why });
         }
         errno
+    }
+
+    /// Has the kernel drop a file's pages and attributes, if a lock has given the inode other bytes.
+    async fn refresh_kernel(self: &Arc<Self>, inode: INodeNo) -> crate::Result<()> {
+        let Some((version, size)) = self.volume.unknown_to_kernel(inode.0) else { return Ok(()) };
+        let end = size.saturating_sub(1);
+        let last_byte = self.volume.read(inode.0, end, 1).await?;
+        let shared = self.clone();
+        // It waits for the pages that are being read.
+        let told = tokio::task::spawn_blocking(move || {
+            let kernel = shared.kernel.wait();
+            // An append goes by the size that the kernel has, and only this raises that.
+            kernel.store(inode, end, &last_byte)?;
+            kernel.inval_inode(inode, 0, 0)
+        });
+        told.await.ok().and_then(io::Result::ok).ok_or(rustix::io::Errno::STALE)?;
+        self.volume.note_known_to_kernel(inode.0, version);
+        Ok(())
     }
 
     fn attributes(&self, Stat { inode, attributes, size, changed, accessed, is_unlinked }: Stat) -> FileAttr {
@@ -157,8 +177,15 @@ impl Shared {
         let [reads, writes] = [OpenAccMode::O_WRONLY, OpenAccMode::O_RDONLY].map(|it| flags.acc_mode() != it);
         let drops_pages = self.volume.is_writable()
             && self.volume.note_user(inode, &self.caller(thread, inode), reads, writes);
-        // An inode's bytes change only through this kernel, so its cached pages stay right.
-        if drops_pages { FopenFlags::empty() } else { FopenFlags::FOPEN_KEEP_CACHE }
+        if flags.0 & libc::O_APPEND != 0 {
+            self.volume.note_appender(inode);
+        }
+        // An inode's bytes change only through this kernel or at a lock, so its cached pages stay right.
+        if drops_pages || self.volume.unknown_to_kernel(inode).is_some() {
+            FopenFlags::empty()
+        } else {
+            FopenFlags::FOPEN_KEEP_CACHE
+        }
     }
 
     fn names_lifetime(&self) -> Duration {
@@ -491,11 +518,14 @@ impl Filesystem for Fuse {
         offset: u64,
         bytes: &[u8],
         _: WriteFlags,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let _runtime = self.0.runtime.enter();
+        if flags.0 & libc::O_APPEND != 0 {
+            or_reply!(reply, self.0, inode, self.0.volume.check_append(inode.0, offset));
+        }
         match self.0.volume.write(inode.0, offset, bytes) {
             Ok(()) => reply.written(bytes.len() as u32),
             Err(error) if error.errno() == rustix::io::Errno::NOSPC => {

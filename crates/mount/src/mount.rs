@@ -106,7 +106,12 @@ impl Mount {
         };
         let cluster = Arc::new(Cluster {
             project,
-            exact,
+            exact: match settings.holder {
+                Some(holder) => exact.as_holder(holder),
+                None => exact,
+            },
+            holder: settings.holder,
+            last_serial: Default::default(),
             top: options.top,
             is_writable: settings.is_writable,
             is_recovered: Arc::default(),
@@ -136,7 +141,7 @@ impl Mount {
             MountOption::NoSuid,
             if self.is_read_only() { MountOption::RO } else { MountOption::RW },
         ];
-        let shared = Shared {
+        let shared = Arc::new(Shared {
             volume: self.volume.clone(),
             runtime: tokio::runtime::Handle::current(),
             tell: self.tell.clone(),
@@ -144,8 +149,10 @@ impl Mount {
             listings: Default::default(),
             next_handle: Default::default(),
             waiting: Default::default(),
-        };
-        let session = Session::new(Fuse(Arc::new(shared)), about.mounted_at(), &config)?;
+            kernel: Default::default(),
+        });
+        let session = Session::new(Fuse(shared.clone()), about.mounted_at(), &config)?;
+        _ = shared.kernel.set(session.notifier());
         Ok(tokio::task::spawn_blocking(|| session.run()))
     }
 

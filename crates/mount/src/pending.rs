@@ -58,6 +58,8 @@ pub struct Entry {
     pub is_inherited: bool,
     /// Whether its save decides the rename of a new folder, and so is sent though its path is frozen.
     pub claims_a_name: bool,
+    /// The path and the revision of its last write under an exclusive lease, until that is saved.
+    pub under_lease: Option<(String, u64)>,
     pub waiters: Vec<Waiter>,
 }
 
@@ -447,6 +449,7 @@ impl Entry {
             is_displaced,
             is_inherited,
             claims_a_name: false,
+            under_lease: None,
             waiters,
         }
     }

@@ -10,7 +10,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
-use keel::exact::{Content, LEASES, News, Renaming, Round};
+pub use keel::exact::lease::Holder;
+use keel::exact::lease::{LeaseKind, Want};
+use keel::exact::{Content, Guard, News, Renaming, Round};
 use keel::{Attributes, Timestamp, VersionNumber};
 
 use crate::Result;
@@ -47,16 +49,25 @@ pub struct Label {
     pub replaces: Option<VersionNumber>,
 }
 
-/// Names the mount that holds a lease.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Holder(pub u64);
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LeaseName {
+    pub path: String,
+    pub kind: LeaseKind,
+}
 
-/// Makes a file's path into the name of the folder of its shares. No path has it.
-pub const SHARES: &str = "\0/";
+impl LeaseName {
+    pub fn exclusive(path: &str) -> Self {
+        Self { path: path.into(), kind: LeaseKind::Exclusive }
+    }
 
-/// No mount shows such a path.
-pub fn is_of_leases(path: &str) -> bool {
-    path.split('/').next() == Some(LEASES)
+    pub fn is_of_a_folder(&self) -> bool {
+        self.path.ends_with('/')
+    }
+
+    /// `theirs` is the kind of another holder's lease of the same path.
+    pub fn is_excluded_by(&self, theirs: Option<LeaseKind>) -> bool {
+        theirs.is_some_and(|theirs| theirs == LeaseKind::Exclusive || self.kind == LeaseKind::Exclusive)
+    }
 }
 
 /// Bytes that are on a path's ring, in a form that only the [`Remote`] knows.
@@ -77,16 +88,6 @@ impl Turn<'_> {
     pub const ANY: Self = Self { after: None, on_sent: &|_| {} };
 }
 
-/// What Keel checks as it moves files. Leases are named as for [`Remote::lease`], and one that has lapsed counts too.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Guard {
-    NoLease(String),
-    /// Neither this folder nor anything below it has a lease.
-    NoLeaseBelow(String),
-    /// It has no marker either.
-    EmptyFolder(String),
-}
-
 pub struct Save<'a> {
     pub path: &'a str,
     /// The path's latest version, which may be a delete or 0.
@@ -96,6 +97,8 @@ pub struct Save<'a> {
     /// All of those contents, if they have been [prepared](Remote::prepare).
     pub uploaded: Option<Uploaded>,
     pub label: Option<Label>,
+    /// Whether it must fail with [`Error::Lapsed`](crate::Error::Lapsed) if a rival has passed this mount's lease of the path.
+    pub needs_lease: bool,
 }
 
 #[async_trait]
@@ -143,17 +146,14 @@ pub trait Remote: Send + Sync + 'static {
 
     async fn remove(&self, path: &str, version: VersionNumber, turn: Turn<'_>) -> Result<()>;
 
-    /// As [`Self::round`], for the leases.
-    async fn round_of_leases(&self) -> Result<()>;
+    /// Whether one ring holds all of the mounted folder, as far as any answer has shown.
+    fn is_in_one_ring(&self) -> bool;
 
-    /// The latest version of this path's lease. If that is not a delete, also its holder and when it was saved.
-    async fn lease(&self, path: &str) -> Result<(VersionNumber, Option<(Holder, Timestamp)>)>;
+    /// The strongest lease of this path that is not this mount's, and has not lapsed.
+    async fn others_lease(&self, path: &str) -> Result<Option<LeaseKind>>;
 
-    /// The holders of the leases at and below this folder, whether or not Keel has their files, and when each was saved.
-    async fn leases_below(&self, folder: &str) -> Result<Vec<(Holder, Timestamp)>>;
-
-    /// Saves this path's lease, or removes it if there is no holder.
-    async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()>;
+    /// No request can undo one that was begun after it.
+    async fn change_lease(&self, name: &LeaseName, holder: Holder, want: Want) -> Result<()>;
 
     /// Saves a file at its new path, in any ring, with its labels and this one. The old path stays.
     async fn copy(&self, file: &Renaming, replaces: VersionNumber, label: Label) -> Result<()>;
@@ -163,6 +163,7 @@ pub trait Remote: Send + Sync + 'static {
     fn moved_together(&self, files: &[Renaming]) -> Result<usize>;
 
     /// Returns each file's new version. It fails with `EXDEV`, and moves nothing, if a file would change rings.
+    /// Another holder's lease of a source, or of a folder above it, gives [`Error::Leased`](crate::Error::Leased).
     async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>>;
 
     /// The content by which a move can name this upload's version before that is saved, if it can.

@@ -54,6 +54,12 @@ pub struct Node {
     pub is_for_locking: bool,
     /// Whether it has had a lease while it was new and not yet saved.
     pub was_leased_unsaved: bool,
+    /// Whether a program has opened it to append.
+    pub has_had_an_appender: bool,
+    /// Whether a lock has ever brought it up to date.
+    pub has_had_other_bytes: bool,
+    /// The version that a lock has given it, until the kernel has dropped what it had of the earlier one.
+    pub unknown_to_kernel: Option<keel::VersionNumber>,
     /// Whether a program has set its mode since it was last saved.
     pub has_new_mode: bool,
     pub reader: Option<(Content, Arc<dyn Reader>)>,
@@ -128,6 +134,9 @@ impl Node {
             writers: 0,
             is_for_locking: false,
             was_leased_unsaved: false,
+            has_had_an_appender: false,
+            has_had_other_bytes: false,
+            unknown_to_kernel: None,
             has_new_mode: false,
             reader: None,
             fetched_at: 0,

@@ -37,6 +37,9 @@ pub const DELETED_FILES: usize = 256;
 /// The guards of one update.
 pub const GUARDS: usize = 32;
 
+/// The most names that one update may give to both a file and a folder, counted once for each of its paths.
+pub const PAIRS: usize = 512;
+
 /// The files that one publication may save or delete. Every project of the ring waits while they are written.
 pub const PUBLISHED_CHANGES: u32 = 21_000;
 

@@ -7,14 +7,15 @@ use rustix::process::{Signal, kill_process};
 
 use crate::harness::{Cluster, RING, eventually, pid_in, succeeds};
 use crate::projects::Shell;
-use crate::s3::Gateway;
 use crate::site_by_site::Installation;
 
 /// `exits CODE TEXT COMMAND...` checks how a command fails. `start ADDRESS FOLDER` mounts, and sets `$pid`.
+/// `old_lock FOLDER` leaves a lock in the project `$at`, as the mounts of release 569b872d did.
 const PRELUDE: &str = r#"
 exits() { code=$1 text=$2; shift 2; got=0; said=$("$@" 2>&1) || got=$?; test $got = $code -a "${said#*"$text"}" != "$said"; }
 soon() { for _ in $(seq 1200); do if "$@"; then return; fi; sleep 0.1; done; false; }
 start() { keel mount "$@" & pid=$!; soon mountpoint -q "$2"; }
+old_lock() { : | keel cp - $at/.keel-locks/0.lock; touch $1/.keel-locks/0.lock; sync $1; }
 "#;
 
 /// Runs a script among mounts and processes of its own, which end with it.
@@ -512,11 +513,11 @@ fn a_read_only_mounts_exclusive_lock_keeps_other_sites_out_or_fails() {
 }
 
 #[test]
-fn a_lock_is_no_part_of_a_citation_or_a_download_and_no_publication_ends_it() {
+fn an_earlier_releases_lock_is_no_part_of_a_citation_or_a_download_and_no_publication_ends_it() {
     run(r#"
         mkdir paper; echo 1 > paper/a; keel project create lab; keel project create vault --private --no-recovery-key
         for at in keel://lab keel://vault; do
-          keel publish paper $at; start $at m; exec 3< m/a; flock 3; kill -9 $pid; wait $pid || true; exec 3<&-
+          keel publish paper $at; start $at m; old_lock m
           keel snapshot create $at s; keel certificate export $at@s/ cert; keel certificate check cert --local paper
           keel publish paper $at; keel sync --delete paper $at; keel cp -r $at out; diff -r paper out; rm -r out cert
           keel ls -r $at | grep keel-locks; keel unmount m
@@ -524,20 +525,36 @@ fn a_lock_is_no_part_of_a_citation_or_a_download_and_no_publication_ends_it() {
 }
 
 #[test]
-fn s3_lists_no_lock_that_is_held_and_no_move_of_the_project_takes_it_along() {
-    let cluster = Cluster::start();
-    let shell = Shell::new(&cluster);
-    let gateway = Gateway::start(&shell, "");
-    let script = r#"
-        keel project create other; keel mount -b keel://demo m; exec 3< m/hello.txt; flock 3; touch locked
-        soon test -s listed; grep hello.txt listed; test -z "$(grep keel-locks listed)"
-        keel mv -r keel://demo keel://other; test "$(keel ls -r keel://other)" = hello.txt
-        keel ls -r keel://demo | grep keel-locks; exec 3<&-; keel unmount m"#;
-    std::thread::scope(|scope| {
-        scope.spawn(|| run_in(&shell, script));
-        eventually("the file is locked", || shell.path("locked").exists());
-        shell.write("listed", gateway.ask("GET /demo?list-type=2", &[], "").1);
-    });
+fn a_lock_is_no_file_and_brings_an_open_file_up_to_date_and_keeps_every_move_out() {
+    run(r#"
+        cat > turns.py <<'END'
+import fcntl, os, sqlite3
+logs = [open(f"{site}/z/log", "a+b", buffering=0) for site in "ab"]
+bases = [sqlite3.connect(f"{site}/z/db", timeout=100) for site in "ab"]
+for turn in range(6):
+    log, base = logs[turn % 2], bases[turn % 2]
+    fcntl.flock(log, fcntl.LOCK_EX)
+    log.write(b"%d" % turn * 3000)
+    assert os.pread(log.fileno(), 99999, 0) == b"".join(b"%d" % it * 3000 for it in range(turn + 1))
+    fcntl.flock(log, fcntl.LOCK_UN)
+    with base:
+        base.execute("create table if not exists turns (turn)")
+        base.execute("insert into turns values (?)", [turn])
+        assert base.execute("select count(*) from turns").fetchone() == (turn + 1,)
+END
+        keel project create vault --private --no-recovery-key
+        for project in vault demo; do
+          at=keel://$project; test $project = vault || keel admin split --at demo/z/m --yes
+          keel mount -b $at a; mkdir a/z; touch a/z/{log,db,n}; sync a; keel mount -b --site tokyo $at b
+          python3 turns.py; exec 3< a/z/log; flock 3; sync a b
+          test "$(keel ls -r $at | grep -v hello | xargs)" = 'z/db z/log z/n'
+          exits 4 locked keel mv $at/z/log $at/z/kept; exits 1 busy mv b/z/log b/z/kept; exits 1 busy mv b/z b/y
+          mv a/z/log a/z/kept; exits 1 failed flock --verbose -n b/z/kept true; exec 3<&-; flock b/z/kept true
+          for site in a b; do
+            for _ in 1 2 3; do soon sh -Cc ": > $site/lock"; echo x >> $site/z/n; rm $site/lock; done & jobs+=($!)
+          done
+          wait ${jobs[@]}; jobs=(); keel unmount a; keel unmount b; test $(keel cat $at/z/n | wc -l) = 6
+        done"#);
 }
 
 #[test]
@@ -620,10 +637,10 @@ fn run_through_a_restore(script: &str) {
 }
 
 #[test]
-fn a_restore_neither_brings_back_a_lease_nor_ends_one() {
+fn a_restore_leaves_an_earlier_releases_lock_alone() {
     run(r#"
         start keel://demo m; mv m/hello.txt m/b; keel restore -r keel://demo
         test "$(keel ls -r keel://demo | xargs)" = 'b hello.txt'; sleep 2; then=$(date -u +%FT%TZ); sleep 2
-        exec 3< m/b; flock 3; kill -9 $pid; wait $pid || true
+        at=keel://demo; old_lock m
         keel restore -r --at $then --delete --yes keel://demo; keel ls -r keel://demo | grep keel-locks"#);
 }

@@ -343,6 +343,7 @@ impl Client {
     /// An anonymous user, for reading the catalog. It gives up a floor that a recovery has dropped.
     pub(super) fn visitor(&self) -> User {
         User {
+            holder: None,
             person: self.0.visitor.user(),
             start: None,
             mode: None,

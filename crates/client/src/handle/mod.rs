@@ -20,6 +20,7 @@ pub(crate) mod feed;
 mod grants;
 mod groups;
 mod in_order;
+mod leases;
 mod left_behind;
 mod links;
 mod lister;
@@ -139,6 +140,8 @@ pub struct User {
     mode: Option<Arc<Mode>>,
     /// See [`Self::keeping_a_tree`].
     tree: Option<Arc<tree::Tree>>,
+    /// See [`Self::as_holder`].
+    holder: Option<keel_proof::lease::Holder>,
     /// See [`Self::by_name`].
     opened: Option<Arc<(ProjectId, Arc<str>)>>,
     /// Set while one transfer downloads bytes and uploads them again.
@@ -212,6 +215,7 @@ impl Client {
             start: None,
             mode: None,
             tree: None,
+            holder: None,
             opened: None,
             is_relaying: false,
             may_expose: Arc::default(),

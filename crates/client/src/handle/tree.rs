@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures_util::future::try_join_all;
-use keel_proof::limits::PATH_BYTES;
-use keel_proof::provided::{Guard, Names, folder_names};
-use keel_proof::{Condition, Key, KeyRange, Op, Outcome, ProjectId, Refusal, Request, Ruleset};
+use keel_proof::limits::{PAIRS, PATH_BYTES};
+use keel_proof::provided::{Clash, Names, folder_names};
+use keel_proof::{Key, KeyRange, Op, Outcome, ProjectId, Refusal, Request, Ruleset};
 use tokio::time::{Instant, sleep};
 
 use super::{Client, User};
@@ -14,9 +14,6 @@ use crate::{Certified, Error, SignedUpdate};
 
 /// How often an update's names are cleared, if other clearings keep changing its ring's stamp.
 const CLEARINGS: usize = 8;
-
-/// Half of those that an update may have.
-const GUARDS_ABOVE_A_PAIR: usize = 16;
 
 /// See [`User::keeping_a_tree`].
 #[derive(Default)]
@@ -26,15 +23,15 @@ pub(super) struct Tree {
 }
 
 impl Tree {
-    /// The outermost pair at or above this path.
-    fn pair_of<'a>(&self, path: &'a str) -> Option<&'a str> {
-        if self.pairs.is_empty() {
-            return None;
+    /// Where these paths have the names of pairs.
+    fn pairs_in<'a>(&self, paths: impl Iterator<Item = &'a str>) -> Vec<Clash> {
+        let mut found = BTreeSet::new();
+        for (index, path) in paths.enumerate().take_while(|_| !self.pairs.is_empty()) {
+            for name in folder_names(path).chain([path]).filter(|name| self.pairs.contains(*name)) {
+                found.insert(Clash { path: index as u16, name_bytes: name.len() as u16 });
+            }
         }
-        folder_names(path)
-            .chain([path])
-            .filter(|name| self.pairs.contains(*name))
-            .min_by_key(|name| name.len())
+        Vec::from_iter(found.into_iter().take(PAIRS))
     }
 }
 
@@ -88,17 +85,8 @@ impl User {
         if !self.client.checks_guards(key) {
             return op;
         }
-        let Some(pair) = op.made_paths(key).find_map(|path| tree.pair_of(path)).map(String::from) else {
-            return op.with_names(Names::Tree);
-        };
-        // The ring then checks no name, so those above the pair need guards.
-        let ring = self.client.ring_of(key).ok();
-        let above = folder_names(&pair)
-            .filter(|name| self.client.ring_of(&Key::new(key.project, *name)).ok() == ring);
-        let guards = Vec::from_iter(
-            above.take(GUARDS_ABOVE_A_PAIR).map(|name| Guard::Path(name.into(), Condition::Absent)),
-        );
-        op.provided(guards)
+        let pairs = tree.pairs_in(op.made_paths(key));
+        op.with_names(Names::Tree).keeping_pairs(pairs)
     }
 
     /// Submits a signed update. It may be called again for the same request, which then gets its first outcome.
@@ -138,10 +126,15 @@ impl User {
     async fn clear_names(&self, request: &Request, own: &KeyRange) -> Result<(), Error> {
         let project = request.key.project;
         let mut names = BTreeSet::new();
-        for path in request.made_paths() {
-            let elsewhere = folder_names(path).filter(|name| !own.contains(&Key::new(project, *name)));
-            names.extend(elsewhere.map(|name| &path[..=name.len()]));
-            if !path.ends_with('/') && !own.has_all_below(&Key::new(project, format!("{path}/"))) {
+        let Op::Provided(provided) = &request.op else { return Ok(()) };
+        for (index, path) in request.made_paths().enumerate() {
+            for name in folder_names(path) {
+                if !own.contains(&Key::new(project, name)) && !provided.keeps_pair(index, name.len()) {
+                    names.insert(&path[..=name.len()]);
+                }
+            }
+            let is_cut = !path.ends_with('/') && !own.has_all_below(&Key::new(project, format!("{path}/")));
+            if is_cut && !provided.keeps_pair(index, path.len()) {
                 names.insert(path);
             }
         }

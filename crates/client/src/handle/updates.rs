@@ -175,7 +175,7 @@ impl User {
 
     pub(super) fn sign(&self, key: Key, op: Op, bytes: Blob) -> Result<SignedUpdate, Error> {
         let op = match self.mode.as_deref() {
-            None => self.with_own_names(&key, op),
+            None => self.with_own_names(&key, self.with_own_holder(&key, op)),
             Some(Mode::Earlier(..)) => return Err(Error::ReadOnly),
             Some(Mode::Staging(publication)) => super::publication::staged(*publication, op)?,
             Some(Mode::Bundling { nonce, folder_bytes }) => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keel_proof::content::Content;
-use keel_proof::provided::{Guard, Names, Stamp};
+use keel_proof::provided::{Clash, Guard, Names, Stamp};
 use keel_proof::*;
 
 use crate::ring::*;
@@ -53,7 +53,7 @@ impl Ring {
         self.run(OWNER, file(at), Op::ClearName(name.into()))
     }
 
-    fn halves_at(mut self, boundary: &str) -> [Self; 2] {
+    pub fn halves_at(mut self, boundary: &str) -> [Self; 2] {
         assert_eq!(self.split(Some(boundary)), DONE);
         let upper = self.child_ring();
         self.rules.committee = self.tip.successors[0].clone().into();
@@ -255,4 +255,28 @@ fn a_split_voids_a_stamp() {
     let [mut lowest, mut middle] = lower.halves_at("m/3");
     assert_eq!(middle.save_named("m/4", Names::Any), saved(1));
     assert!(matches!(lowest.save_named("m", Names::Cleared(stamp)), Outcome::Refused(Refusal::Uncleared(_))));
+}
+
+#[test]
+fn an_update_that_keeps_a_pair_makes_no_other() {
+    let pair = |path, name_bytes| vec![Clash { path, name_bytes }];
+    let keeping = |op: Op, pairs| op.with_names(Names::Tree).keeping_pairs(pairs);
+    let mut ring = Ring::with_paths(&["a", "b", "one", "two"]);
+    let moved = |from: &str, to: &str| Move {
+        from: from.into(),
+        version: VersionNumber(1),
+        content: Content::of_chunk(b""),
+        to: to.into(),
+        replaces: VersionNumber(0),
+        path_tag: None,
+    };
+    let both = keeping(Op::Move(vec![moved("one", "a/f"), moved("two", "b/f")]), pair(0, 1));
+    assert_eq!(ring.run(OWNER, file("a/f"), both), Outcome::Refused(Refusal::Clash(pair(1, 1)[0])));
+    assert_eq!(ring.run(OWNER, file("a/f"), keeping(any_save(), pair(0, 1))), saved(1));
+
+    let [mut lower, mut upper] = Ring::with_paths(&["a", "m", "z"]).halves_at("m/p");
+    let below_a_file = upper.run(OWNER, file("m/p/f"), keeping(any_save(), pair(0, 3)));
+    assert!(matches!(below_a_file, Outcome::Refused(Refusal::Uncleared(_))));
+    assert!(matches!(lower.clear("m", "m/"), Outcome::Refused(Refusal::Clash(_))));
+    assert_eq!(lower.clear("m/b", "m/b/"), DONE);
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Error as Cause, Kind, Lister, Pick, Recency, is_lease};
+use keel_client::{Error as Cause, Kind, Lister, Pick, Recency};
 use keel_proof::limits::PATH_BYTES;
 use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
 
@@ -229,10 +229,8 @@ impl Ends {
         }
         let mut pairs = Vec::new();
         for file in self.source.files_in(folder).await? {
-            if !is_lease(&file.path, &file.version.metadata) {
-                let path = format!("{to}{}", &file.path[from.len()..]);
-                pairs.push((file, path));
-            }
+            let path = format!("{to}{}", &file.path[from.len()..]);
+            pairs.push((file, path));
         }
         Ok(pairs)
     }

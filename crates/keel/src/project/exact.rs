@@ -7,13 +7,15 @@ use std::ops::Range;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-pub use keel_client::{Error as Cause, LEASE_SECONDS, LEASES, MOUNT_LABEL};
+pub use keel_client::{Error as Cause, MOUNT_LABEL};
 use keel_client::{Feed, Kind, Lister, Pick, Recency, Staged, Survivors, User, guards_fit, origin_of};
-pub use keel_proof::RequestKey;
 use keel_proof::content::CHUNK_BYTES;
 pub use keel_proof::content::{CONTENT_BYTES, Content};
+pub use keel_proof::lease;
+use keel_proof::lease::{Holder, LeaseChange, LeaseKind};
 pub use keel_proof::provided::Guard;
-use keel_proof::{Condition, Hash, Key, Metadata, Move, Op, Refusal, Right, Version, VersionNumber};
+use keel_proof::{Condition, Hash, Key, Metadata, Move, Op, Right, Version, VersionNumber};
+pub use keel_proof::{Refusal, RequestKey};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
@@ -48,9 +50,7 @@ pub struct Round {
     pub forgets_soon: bool,
     /// Whether any of the folder's rings has been through a recovery.
     pub is_recovered: bool,
-    /// Whether the project has more than one ring.
-    pub is_split: bool,
-    /// Whether the folder itself has.
+    /// Whether the folder has more than one ring.
     pub spans_rings: bool,
     /// The time by the clock of the folder's last ring, in seconds since 1970.
     pub seconds: i64,
@@ -76,15 +76,10 @@ pub struct Upload {
 
 /// An update's part in a run that applies in one order, though all of it is sent at once.
 pub struct Turn<OnSent> {
-    /// Unless this request has applied, the update fails, and [`is_early`] is true of the error. See [`Exact::can_follow`].
+    /// Unless this request has applied, the update fails with [`Refusal::Early`]. See [`Exact::can_follow`].
     pub after: Option<RequestKey>,
     /// Is given the update's own request once that has left, so that the next can.
     pub on_sent: OnSent,
-}
-
-/// Whether an update reached the ring before the request that it names had applied. It will never apply itself.
-pub fn is_early(error: &Error) -> bool {
-    matches!(error.as_raw(), Cause::Refused(Refusal::Early))
 }
 
 /// A part of a file for [`Exact::splice`].
@@ -118,6 +113,32 @@ impl Exact {
         // A program has been told long ago that its file is written, so a refusal could only strand that.
         project.keel.user = project.keel.user.with_any_names();
         Self { project, rings: Mutex::default(), feed: Mutex::default(), survivors: Survivors::default() }
+    }
+
+    /// The same calls, whose moves and guards do not count this holder's leases against the user.
+    pub fn as_holder(mut self, holder: Holder) -> Self {
+        self.project.keel.user = self.project.keel.user.as_holder(holder);
+        self
+    }
+
+    /// Takes, renews or ends a lease. Every later read of its ring has all the saves that came before that.
+    pub async fn change_lease(&self, change: LeaseChange) -> Result<()> {
+        let keel = &self.project.keel;
+        keel.updating(async { Ok(keel.user.change_lease(self.project.record.id, change).await?) }).await
+    }
+
+    /// The strongest lease of this path that is not this user's by that holder, as the nearest server has it.
+    pub async fn others_lease(&self, path: &str, own: Option<Holder>) -> Result<Option<LeaseKind>> {
+        let user = &self.project.keel.user;
+        let leases = user.leases(&self.project.key(path)?, Recency::NEVER_BACKWARD).await?;
+        let other = leases.into_iter().find(|it| it.author != user.key() || Some(it.holder) != own);
+        Ok(other.map(|lease| lease.kind))
+    }
+
+    /// Whether one ring holds all of this folder, as far as is known here.
+    pub fn is_in_one_ring(&self, folder: &str) -> bool {
+        let last = format!("{folder}{}", String::from(char::MAX).repeat(keel_proof::limits::PATH_BYTES / 4));
+        self.share_a_ring(folder, &last)
     }
 
     /// Differs for any other cluster, project or user, even if the project has the same name.
@@ -203,7 +224,6 @@ impl Exact {
                     round.drops_old_versions || matches!(ledger.settings.keep_seconds, Some(..=86_400));
                 round.is_recovered |= header.era != Default::default();
                 let end = &header.range.end;
-                round.is_split |= end.project == id || header.range.start > Key::new(id, "");
                 next = (end.project == id && end.path.starts_with(folder)).then(|| end.path.clone());
                 rings.insert(path);
             }
@@ -472,6 +492,11 @@ impl Exact {
 }
 
 impl Upload {
+    /// The same upload, whose commit has these guards.
+    pub fn provided(self, guards: Vec<Guard>) -> Self {
+        Self { staged: self.staged.provided(guards), ..self }
+    }
+
     /// The content that its save will have.
     pub fn content(&self) -> Content {
         self.staged.content

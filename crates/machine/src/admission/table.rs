@@ -122,7 +122,7 @@ fn to_consensus(message: &ToConsensus) -> Row {
         // A request that is merely too large is let in, so that its author is told why it is invalid.
         ToConsensus::Submit { update, .. } => match update.entry.signed.request.op.plain() {
             Op::Save { .. } | Op::Delete { .. } | Op::Stage(_) => from(Client, CHUNK).causes(A_SAVE),
-            Op::Call(_) | Op::Move(_) | Op::DeleteFiles(_) | Op::ClearName(_) => {
+            Op::Call(_) | Op::Move(_) | Op::DeleteFiles(_) | Op::ClearName(_) | Op::Lease(_) => {
                 from(Client, CHUNK).causes(AN_OPERATION)
             }
             Op::Publish(publish) if keel_proof::bundle::is_bundle(publish.publication) => {

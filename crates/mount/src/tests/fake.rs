@@ -11,21 +11,24 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
-use keel::exact::{Content, News, Renaming, Round};
+use keel::exact::lease::{LeaseKind, Rival, Want};
+use keel::exact::{Content, Guard, News, Renaming, Round};
 use keel::{Attributes, Timestamp, VersionNumber};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::journal::{Contents, Source, Token};
-use crate::remote::{Guard, Holder, Item, Label, Reader, Remote, Request, Save, Stored, Turn, Uploaded};
+use crate::remote::{Holder, Item, Label, LeaseName, Reader, Remote, Request, Save, Stored, Turn, Uploaded};
 use crate::{Error, Result};
 
 #[derive(Default)]
 pub struct Store {
     pub files: BTreeMap<String, Vec<Version>>,
     pub chunks: HashMap<Content, Bytes>,
-    pub leases: BTreeMap<String, Lease>,
+    pub leases: Vec<Lease>,
+    /// How many requests have asked for a change of a lease.
+    pub serial: u64,
     founded: Option<Instant>,
     height: u64,
     /// Whether one in five of the updates that a mount makes in the background gets no answer.
@@ -48,7 +51,7 @@ pub struct Store {
     pub split_at: Option<&'static str>,
     /// Whether the rings are too old for an update to name another.
     pub keeps_no_order: bool,
-    /// Whether the leases are in no file's ring.
+    /// Whether no ring holds all that a rename's guards name.
     pub checks_no_guards: bool,
     /// The paths whose old versions are gone, with their labels and their bytes.
     pub collected: BTreeSet<String>,
@@ -68,14 +71,19 @@ pub struct Version {
 pub struct Fake {
     pub store: Arc<Mutex<Store>>,
     pub is_killed: AtomicBool,
-    /// What the nearest server shows of the leases until their next round, if it lags.
-    pub old_leases: Mutex<Option<BTreeMap<String, Lease>>>,
+    holder: Option<Holder>,
     floor: AtomicU64,
     cursor: AtomicU64,
     began: Instant,
 }
 
-type Lease = (VersionNumber, Option<(Holder, Timestamp)>);
+pub struct Lease {
+    pub name: LeaseName,
+    holder: Holder,
+    serial: u64,
+    /// In seconds.
+    pub until: i64,
+}
 
 /// An update: each path with the version that must be its latest, and what its next is made from.
 type Update = Vec<(String, VersionNumber, Next)>;
@@ -89,6 +97,8 @@ enum Next {
     Delete,
     /// It makes no version, but has the update refused unless these hold, and this path's name is free.
     Provided(Vec<Guard>),
+    /// It makes no version, but has the update refused unless its holder has this path's lease.
+    Leased,
 }
 
 impl Store {
@@ -114,7 +124,7 @@ impl Store {
     /// At once, so that no mount has heard of it.
     pub fn rename(&mut self, from: &str, to: &str) {
         let [old, new] = [from, to].map(|path| VersionNumber(self.history(u64::MAX, path).len() as u64));
-        self.apply(vec![(to.into(), new, Next::CopyOf(from.into())), (from.into(), old, Next::Delete)])
+        self.apply(vec![(to.into(), new, Next::CopyOf(from.into())), (from.into(), old, Next::Delete)], None)
             .unwrap();
     }
 
@@ -145,13 +155,44 @@ impl Store {
         &all[..all.partition_point(|version| version.height <= height)]
     }
 
-    fn holds(&self, guard: &Guard) -> bool {
-        let mut leased = self.leases.iter().filter(|(_, lease)| lease.1.is_some()).map(|(name, _)| name);
-        match guard {
-            Guard::NoLease(name) => !leased.any(|it| it == name),
-            Guard::NoLeaseBelow(folder) => !leased.any(|it| it.starts_with(folder)),
-            Guard::EmptyFolder(folder) => self.at(u64::MAX, folder).is_empty(),
+    /// Rule X12. Returns the indexes of the lapsed leases that a request passes.
+    fn rivals(&mut self, name: &LeaseName, holder: Option<Holder>) -> Result<Vec<usize>> {
+        let (now, mut lapsed) = (self.seconds(), Vec::new());
+        let covers =
+            |one: &LeaseName, other: &LeaseName| one.is_of_a_folder() && other.path.starts_with(&one.path);
+        for (index, it) in self.leases.iter().enumerate().filter(|(_, it)| Some(it.holder) != holder) {
+            let is_same = it.name.path == name.path && name.is_excluded_by(Some(it.name.kind));
+            if !is_same && !covers(&it.name, name) && !covers(name, &it.name) {
+                continue;
+            } else if it.until > now {
+                return Err(Error::Leased(if it.name.is_of_a_folder() {
+                    Rival::Folder
+                } else {
+                    Rival::File
+                }));
+            }
+            lapsed.push(index);
         }
+        Ok(lapsed)
+    }
+
+    fn pass(&mut self, lapsed: impl IntoIterator<Item = usize>) {
+        BTreeSet::from_iter(lapsed).into_iter().rev().for_each(|index| drop(self.leases.remove(index)));
+    }
+
+    fn change_lease(&mut self, name: LeaseName, holder: Holder, serial: u64, want: Want) -> Result<()> {
+        match (want, self.leases.iter().position(|it| it.name == name && it.holder == holder)) {
+            (_, Some(own)) if self.leases[own].serial > serial => return Err(Error::Conflict),
+            (_, Some(own)) => self.pass([own]),
+            (Want::Take, None) => self.rivals(&name, Some(holder)).map(|lapsed| self.pass(lapsed))?,
+            (Want::Renew, None) => return Err(Error::Lapsed),
+            (Want::End, None) => {}
+        }
+        if want != Want::End {
+            let until = self.seconds() + 60;
+            self.leases.push(Lease { name, holder, serial, until });
+        }
+        Ok(())
     }
 
     fn would_clash(&self, path: &str) -> bool {
@@ -163,24 +204,39 @@ impl Store {
                 || above.any(|it| !is_folder(it) && is_live(&it[..it.len() - 1])))
     }
 
-    fn apply(&mut self, update: Update) -> Result<()> {
+    fn apply(&mut self, update: Update, holder: Option<Holder>) -> Result<()> {
+        let mut unleased = Vec::new();
         for (path, _, next) in &update {
-            if let Next::Provided(guards) = next
-                && (self.would_clash(path) || !guards.iter().all(|guard| self.holds(guard)))
-            {
-                return Err(Error::Conflict);
+            let is_own = |it: &Lease| it.name == LeaseName::exclusive(path) && Some(it.holder) == holder;
+            match next {
+                Next::Leased if !self.leases.iter().any(is_own) => return Err(Error::Lapsed),
+                Next::CopyOf(from) => unleased.push(from.as_str()),
+                Next::Provided(_) if self.would_clash(path) => return Err(Error::Conflict),
+                Next::Provided(guards) => {
+                    for guard in guards {
+                        match guard {
+                            Guard::Unleased(path) => unleased.push(path),
+                            Guard::NothingBelow(folder) if self.at(u64::MAX, folder).is_empty() => {}
+                            _ => return Err(Error::Conflict),
+                        }
+                    }
+                }
+                _ => {}
             }
         }
         if update.iter().any(|(path, latest, _)| self.history(u64::MAX, path).len() as u64 != latest.0) {
             return Err(Error::Conflict);
         }
+        let lapsed = unleased.into_iter().map(|path| self.rivals(&LeaseName::exclusive(path), holder));
+        let lapsed = lapsed.collect::<Result<Vec<_>>>()?;
+        self.pass(lapsed.concat());
         self.height += 1;
         for (path, _, next) in update {
             let (saved, label) = match next {
                 Next::Save(content, attributes, label) => (Some((content, attributes)), label),
                 Next::CopyOf(from) => self.files[&from].last().map(|it| (it.saved, it.label)).unwrap(),
                 Next::Delete => (None, None),
-                Next::Provided(_) => continue,
+                Next::Provided(_) | Next::Leased => continue,
             };
             self.files.entry(path).or_default().push(Version { height: self.height, saved, label });
         }
@@ -201,13 +257,13 @@ fn stored(history: &[Version]) -> Option<Stored> {
 }
 
 impl Fake {
-    pub fn new(store: Arc<Mutex<Store>>) -> Self {
+    pub fn new(store: Arc<Mutex<Store>>, holder: Option<Holder>) -> Self {
         // A real feed begins with a fresh read.
         let height = store.lock().height;
         Self {
             store,
             is_killed: false.into(),
-            old_leases: Mutex::default(),
+            holder,
             floor: height.into(),
             cursor: height.into(),
             began: Instant::now(),
@@ -244,6 +300,36 @@ impl Fake {
         self.update_in_turn(update, may_be_lost, Turn::ANY).await
     }
 
+    async fn rename_in_parts(
+        &self,
+        files: &[Renaming],
+        guards: Option<&[Guard]>,
+        after: Option<Request>,
+    ) -> Result<Vec<VersionNumber>> {
+        self.moved_together(files)?;
+        let (mut update, mut numbers) = (Update::new(), Vec::new());
+        for Renaming { from, version, to, replaces, .. } in files.iter().cloned() {
+            let replaces = match (replaces, self.latest(&to).await?) {
+                (Some(version), _) | (None, (version, false)) => version,
+                _ => return Err(Error::Conflict),
+            };
+            if let Some(guards) = guards {
+                update.push((to.clone(), replaces, Next::Provided(guards.into())));
+            }
+            update.extend([(to, replaces, Next::CopyOf(from.clone())), (from, version, Next::Delete)]);
+            numbers.push(VersionNumber(replaces.0 + 1));
+            if guards.is_none()
+                && numbers.len() < files.len()
+                && update.len() == 2 * self.moved_together(files)?
+            {
+                self.update(std::mem::take(&mut update), true).await?;
+            }
+        }
+        self.store.lock().moves_behind_a_save += usize::from(after.is_some());
+        let may_be_lost = self.store.lock().most_moves.is_some();
+        self.update_in_turn(update, may_be_lost, Turn { after, ..Turn::ANY }).await.map(|()| numbers)
+    }
+
     async fn update_in_turn(&self, update: Update, may_be_lost: bool, turn: Turn<'_>) -> Result<()> {
         self.stop_if_killed().await;
         self.store.lock().updates += 1;
@@ -253,6 +339,7 @@ impl Fake {
             (self.store.clone(), if is_lost { [100, 1000, 60_000][fastrand::usize(..3)] } else { 100 });
         let mut earlier = turn.after.map(|request| request.downcast_ref::<Fate>().unwrap().clone());
         let may_overtake = self.store.lock().loses_answers && fastrand::u8(..5) == 0;
+        let holder = self.holder;
         let (fate, request) = watch::channel(None);
         let sent = tokio::spawn(async move {
             sleep(Duration::from_millis(fastrand::u64(50..most))).await;
@@ -261,7 +348,7 @@ impl Fake {
             }
             let mut store = store.lock();
             let is_early = earlier.is_some_and(|earlier| *earlier.borrow() != Some(true));
-            let result = if is_early { Err(Error::Early) } else { store.apply(update) };
+            let result = if is_early { Err(Error::Early) } else { store.apply(update, holder) };
             fate.send_replace(Some(result.is_ok()));
             (result, store.height)
         });
@@ -290,7 +377,6 @@ impl Remote for Fake {
         self.floor.fetch_max(height, Relaxed);
         round.mark[..8].copy_from_slice(&height.to_le_bytes());
         round.seconds = self.store.lock().seconds();
-        round.is_split = self.store.lock().split_at.is_some();
         round.forgets_soon = !self.store.lock().collected.is_empty();
         Ok(round)
     }
@@ -399,8 +485,9 @@ impl Remote for Fake {
         let is_first = self.store.lock().has_first_labels;
         let label = save.label.map(|it| Label { replaces: it.replaces.filter(|_| !is_first), ..it });
         let next = Next::Save(content, save.attributes, label);
-        self.update_in_turn(vec![(save.path.into(), save.replaces, next)], save.label.is_some(), turn)
-            .await?;
+        let mut update = vec![(save.path.into(), save.replaces, next)];
+        update.extend(save.needs_lease.then(|| (save.path.into(), save.replaces, Next::Leased)));
+        self.update_in_turn(update, save.label.is_some(), turn).await?;
         Ok((VersionNumber(save.replaces.0 + 1), content))
     }
 
@@ -408,39 +495,39 @@ impl Remote for Fake {
         self.update_in_turn(vec![(path.into(), version, Next::Delete)], true, turn).await
     }
 
-    async fn round_of_leases(&self) -> Result<()> {
-        self.pause(50..300).await;
-        *self.old_leases.lock() = None;
-        Ok(())
+    fn is_in_one_ring(&self) -> bool {
+        self.store.lock().split_at.is_none()
     }
 
-    async fn lease(&self, path: &str) -> Result<Lease> {
-        let read =
-            self.read(|store, _| self.old_leases.lock().as_ref().unwrap_or(&store.leases).get(path).copied());
-        Ok(read.await?.unwrap_or((VersionNumber(0), None)))
+    async fn others_lease(&self, path: &str) -> Result<Option<LeaseKind>> {
+        let now = self.store.lock().seconds();
+        let counts = |it: &&Lease| it.name.path == path && Some(it.holder) != self.holder && it.until > now;
+        self.read(|store, _| store.leases.iter().filter(counts).map(|it| it.name.kind).min()).await
     }
 
-    async fn leases_below(&self, folder: &str) -> Result<Vec<(Holder, Timestamp)>> {
-        let held = |(path, (_, held)): (&String, &Lease)| held.filter(|_| path.starts_with(folder));
-        self.read(|store, _| Vec::from_iter(store.leases.iter().filter_map(held))).await
-    }
-
-    /// Leases are in a ring of their own, so this shows no newer state of the files.
-    async fn set_lease(&self, path: &str, replaces: VersionNumber, holder: Option<Holder>) -> Result<()> {
-        self.pause(50..100).await;
-        {
-            let mut store = self.store.lock();
-            store.failure.clone().map_or(Ok(()), Err)?;
-            let now = Timestamp { seconds: store.seconds(), nanos: 0 };
-            let lease = store.leases.entry(path.into()).or_insert((VersionNumber(0), None));
-            if lease.0 != replaces {
-                return Err(Error::Conflict);
-            }
-            *lease = (replaces.next(), holder.map(|holder| (holder, now)));
+    /// In a split project the lease is in a ring of its own, so this shows no newer state of the files.
+    async fn change_lease(&self, name: &LeaseName, holder: Holder, want: Want) -> Result<()> {
+        self.stop_if_killed().await;
+        self.store.lock().failure.clone().map_or(Ok(()), Err)?;
+        self.store.lock().serial += 1;
+        let (store, name, serial) = (self.store.clone(), name.clone(), self.store.lock().serial);
+        let is_lost = store.lock().loses_answers && fastrand::u8(..5) == 0;
+        let most = if is_lost { [100, 1000, 30_000][fastrand::usize(..3)] } else { 100 };
+        let sent = tokio::spawn(async move {
+            sleep(Duration::from_millis(fastrand::u64(50..most))).await;
+            let mut store = store.lock();
+            (store.change_lease(name, holder, serial, want), store.height)
+        });
+        if is_lost {
+            self.pause(1..300).await;
+            return Err(Error::Unavailable("no answer".into()));
         }
+        let (result, height) = sent.await.unwrap();
         self.pause(50..100).await;
-        let is_lost = self.store.lock().loses_answers && fastrand::u8(..5) == 0;
-        if is_lost { Err(Error::Unavailable("no answer".into())) } else { Ok(()) }
+        if self.is_in_one_ring() {
+            self.floor.fetch_max(height, Relaxed);
+        }
+        result
     }
 
     async fn copy(&self, file: &Renaming, replaces: VersionNumber, label: Label) -> Result<()> {
@@ -459,16 +546,16 @@ impl Remote for Fake {
     }
 
     async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
-        self.rename_provided(files, &[], None).await
+        self.rename_in_parts(files, None, None).await
     }
 
     fn content_to_move(&self, uploaded: &Uploaded) -> Option<Content> {
         uploaded.downcast_ref::<Bytes>().map(|bytes| Content::of_chunk(bytes))
     }
 
-    fn can_guard(&self, _: &str, _: &[Guard]) -> bool {
+    fn can_guard(&self, _: &str, guards: &[Guard]) -> bool {
         let store = self.store.lock();
-        !store.checks_no_guards && !store.keeps_no_order && store.split_at.is_none()
+        !store.checks_no_guards && !store.keeps_no_order && (guards.is_empty() || store.split_at.is_none())
     }
 
     async fn rename_provided(
@@ -477,28 +564,7 @@ impl Remote for Fake {
         guards: &[Guard],
         after: Option<Request>,
     ) -> Result<Vec<VersionNumber>> {
-        self.moved_together(files)?;
-        let (mut update, mut numbers) = (Update::new(), Vec::new());
-        for Renaming { from, version, to, replaces, .. } in files.iter().cloned() {
-            let replaces = match (replaces, self.latest(&to).await?) {
-                (Some(version), _) | (None, (version, false)) => version,
-                _ => return Err(Error::Conflict),
-            };
-            if !guards.is_empty() {
-                update.push((to.clone(), replaces, Next::Provided(guards.into())));
-            }
-            update.extend([(to, replaces, Next::CopyOf(from.clone())), (from, version, Next::Delete)]);
-            numbers.push(VersionNumber(replaces.0 + 1));
-            if guards.is_empty()
-                && numbers.len() < files.len()
-                && update.len() == 2 * self.moved_together(files)?
-            {
-                self.update(std::mem::take(&mut update), true).await?;
-            }
-        }
-        self.store.lock().moves_behind_a_save += usize::from(after.is_some());
-        let may_be_lost = self.store.lock().most_moves.is_some();
-        self.update_in_turn(update, may_be_lost, Turn { after, ..Turn::ANY }).await.map(|()| numbers)
+        self.rename_in_parts(files, Some(guards), after).await
     }
 }
 

@@ -58,13 +58,100 @@ fn shared_locks_save_nothing_unless_their_file_is_empty() {
 }
 
 #[test]
-fn no_lock_is_given_on_bytes_that_another_has_replaced() {
-    with_seeds(20, async |store| {
-        let [(here, mine), (there, _)] = two_sites(&store, "0").await;
-        there.save("f", "T").await;
-        for lock in [exclusive(1), shared(1)] {
-            assert_eq!(here.volume.lock(mine, lock, None).await, Err(Errno::STALE.into()));
-        }
+fn a_lock_brings_its_file_up_to_date_and_leaves_no_copy() {
+    for lock in [exclusive(1), shared(1)] {
+        with_seeds(20, async |store| {
+            store.lock().split_at = fastrand::bool().then_some("e");
+            let [(here, mine), (there, _)] = two_sites(&store, "0").await;
+            here.read("f").await.unwrap();
+            there.save("f", "T").await;
+            pass(if lock.is_exclusive { 0 } else { 1000 }).await;
+            here.volume.lock(mine, lock, None).await.unwrap();
+            assert_eq!(here.volume.read(mine, 0, 9).await.unwrap(), "0T");
+            assert_eq!(here.volume.unknown_to_kernel(mine).map(|(_, size)| size), Some(2));
+            here.volume.write(mine, 0, b"H").unwrap();
+            here.settle().await;
+            assert_eq!(listing(&store), "f=HT");
+        });
+    }
+}
+
+#[test]
+fn no_lock_is_given_on_replaced_bytes_that_someone_still_needs() {
+    for case in ["written", "read", "locked", "shortened"] {
+        with_seeds(10, async |store| {
+            let [(here, mine), (there, theirs)] = two_sites(&store, "01").await;
+            match case {
+                "read" => here.volume.open(mine, false).unwrap(),
+                "locked" => here.volume.lock(mine, Lock { is_flock: true, ..shared(2) }, None).await.unwrap(),
+                "shortened" => here.volume.note_appender(mine),
+                _ => {}
+            }
+            there.volume.describe(theirs, Description { size: Some(1), ..Default::default() }).unwrap();
+            there.volume.sync(theirs).await.unwrap();
+            if case == "written" {
+                here.add(mine, "H");
+            }
+            for lock in [exclusive(1), shared(1)] {
+                assert_eq!(here.volume.lock(mine, lock, None).await, Err(Errno::STALE.into()), "{case}");
+            }
+            assert!(here.volume.read(mine, 0, 9).await.unwrap().starts_with(b"01"));
+        });
+    }
+}
+
+#[test]
+fn a_holder_whose_lease_was_passed_cannot_save_over_the_next_holder() {
+    with_seeds(10, async |store| {
+        let [(here, mine), (there, theirs)] = two_sites(&store, "0").await;
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        store.lock().leases[0].until -= 100;
+        there.volume.lock(theirs, exclusive(1), None).await.unwrap();
+        here.add(mine, "H");
+        here.volume.sync(mine).await.unwrap_err();
+        there.add(theirs, "T");
+        there.volume.sync(theirs).await.unwrap();
+        assert_eq!(listing(&store), "f=0T f.conflict=0H");
+    });
+}
+
+#[test]
+fn a_lock_outlasts_an_outage_in_which_nobody_else_has_taken_it() {
+    with_seeds(5, async |store| {
+        let [(here, mine), _] = two_sites(&store, "0").await;
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        store.lock().failure = Some(Error::Unavailable("cut off".into()));
+        here.add(mine, "H");
+        pass(300_000).await;
+        store.lock().failure = None;
+        pass(20_000).await;
+        assert_eq!(here.volume.sync(mine).await, Ok(()));
+        assert!(listing(&store) == "f=0H" && store.lock().leases[0].until > 300);
+    });
+}
+
+#[test]
+fn sites_that_take_turns_by_an_exclusive_create_lose_no_update_though_they_never_sync() {
+    with_seeds(40, async |store| {
+        store.lock().split_at = fastrand::bool().then_some("e");
+        let work = async |site: Site| {
+            for _ in 0..8 {
+                let lock = loop {
+                    match site.create("lock", true).await {
+                        Ok(lock) => break lock,
+                        Err(_) => pass(fastrand::u64(1..200)).await,
+                    }
+                };
+                site.volume.close(lock, true);
+                site.append("count", "x").await;
+                site.remove("lock", false).await.unwrap();
+                pass(1 << fastrand::u8(..11)).await;
+            }
+            site.settle().await;
+        };
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        tokio::join!(work(here), work(there));
+        assert_eq!(listing(&store), format!("count={}", "x".repeat(16)));
     });
 }
 
@@ -88,7 +175,7 @@ fn sites_that_take_turns_by_a_lock_lose_no_update_though_they_never_sync() {
         };
         tokio::join!(work(&here, 1), work(&here, 2), work(&there, 1), work(&there, 2));
         assert_eq!(listing(&store), format!("count={} f=", "x".repeat(32)));
-        assert_eq!(store.lock().leases["f"].1, None);
+        assert!(store.lock().leases.is_empty());
     });
 }
 
@@ -112,7 +199,7 @@ fn the_holder_of_a_lock_that_has_lapsed_is_told_by_fsync() {
         let [(here, mine), _] = two_sites(&store, "0").await;
         here.volume.lock(mine, exclusive(1), None).await.unwrap();
         // Another site has taken it, and given it up.
-        store.lock().leases.insert("f".into(), (keel::VersionNumber(3), None));
+        store.lock().leases.clear();
         pass(20_000).await;
         assert_eq!(here.volume.sync(mine).await.map_err(|error| error.errno()), Err(Errno::NOLCK));
     });
@@ -320,7 +407,7 @@ fn a_lock_saves_nothing_of_a_new_folder_under_its_old_name() {
         site.rename("draft", "final", true).await.unwrap();
         assert!(store.lock().files.keys().all(|path| path.starts_with("final/")));
         pass(5000).await;
-        assert!(store.lock().leases.values().all(|(_, holder)| holder.is_none()));
+        assert!(store.lock().leases.is_empty());
     });
 }
 
@@ -437,21 +524,10 @@ fn a_move_that_is_taken_up_after_a_kill_waits_for_a_lock() {
     });
 }
 
-#[test]
-fn a_shared_lock_sees_a_lease_in_another_ring_though_the_nearest_server_lags() {
-    with_seeds(5, async |store| {
-        store.lock().split_at = Some("e");
-        let [(here, mine), (there, theirs)] = two_sites(&store, "0").await;
-        *there.fake.old_leases.lock() = Some(store.lock().leases.clone());
-        here.volume.lock(mine, exclusive(1), None).await.unwrap();
-        assert_eq!(there.volume.lock(theirs, shared(1), None).await, BUSY);
-    });
-}
-
-/// A stated limit: without a quorum, or at a full quota, no other site could learn of the lock.
+/// A stated limit: without a quorum, or without the right, no other site could learn of the lock.
 #[test]
 fn a_lock_that_needs_a_lease_fails_if_keel_takes_no_update() {
-    for failure in [Error::Unavailable("cut off".into()), Error::Refused(Errno::DQUOT, "full".into())] {
+    for failure in [Error::Unavailable("cut off".into()), Error::Refused(Errno::ACCESS, "denied".into())] {
         with_seeds(1, async |store| {
             let [(here, mine), _] = two_sites(&store, "").await;
             store.lock().failure = Some(failure.clone());

@@ -84,9 +84,10 @@ impl Site {
         notices: Shared<Vec<Notice>>,
         top: &str,
     ) -> Self {
-        let (fake, told) = (Arc::new(Fake::new(store)), notices.clone());
+        let told = notices.clone();
         let tell = Box::new(move |notice| told.lock().push(notice));
         let holder = Some(Holder(crc_fast::crc64_nvme(journal.path().as_os_str().as_encoded_bytes())));
+        let fake = Arc::new(Fake::new(store, holder));
         let settings =
             Settings { top: top.into(), recency, trusts_links: false, is_writable: true, holder, tell };
         let (volume, tasks) = Volume::start(fake.clone(), journal.path(), settings).await.unwrap();

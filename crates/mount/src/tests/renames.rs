@@ -250,7 +250,7 @@ fn a_rename_that_meets_no_lock_is_one_update_and_takes_no_lease() {
             site.rename(from, to, true).await.unwrap();
             assert_eq!(store.lock().updates, before + 1);
         }
-        assert!(store.lock().leases.is_empty() && store.lock().live().contains_key("e/g"));
+        assert!(store.lock().serial == 0 && store.lock().live().contains_key("e/g"));
     });
 }
 
@@ -273,4 +273,43 @@ fn a_files_move_leaves_before_its_save_is_answered_and_never_applies_first() {
     });
     // After a slow lookup, the save has ended by itself.
     assert!(behind.get() > 180, "{behind:?}");
+}
+
+#[test]
+fn of_two_sites_only_one_renames_a_folder_that_has_no_marker() {
+    with_and_without_guards(100, async |store| {
+        let maker = Site::new(&store).await;
+        maker.save("f", "x").await;
+        store.lock().rename("f", "job/f");
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        let claim = async |site: &Site, name: &str| {
+            site.find("job").await.unwrap();
+            pass(fastrand::u64(..600)).await;
+            site.rename("job", name, true).await
+        };
+        let (one, other) = tokio::join!(claim(&here, "a"), claim(&there, "b"));
+        tokio::join!(here.settle(), there.settle());
+        assert_eq!(listing(&store), if one.is_ok() { "a/f=x" } else { "b/f=x" });
+        assert_eq!(Vec::from_iter(one.err().into_iter().chain(other.err())), [Errno::NOENT.into()]);
+    });
+}
+
+#[test]
+fn of_two_sites_only_one_renames_a_folder_that_has_no_marker_to_one_name() {
+    with_and_without_guards(100, async |store| {
+        let maker = Site::new(&store).await;
+        for name in ["a", "b"] {
+            maker.save("f", "x").await;
+            store.lock().rename("f", &format!("{name}/{name}"));
+            pass(2000).await;
+        }
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        let later = async {
+            pass(fastrand::u64(..600)).await;
+            there.rename("b", "c", true).await
+        };
+        let (one, other) = tokio::join!(here.rename("a", "c", true), later);
+        assert_eq!(listing(&store), if one.is_ok() { "b/b=x c/a=x" } else { "a/a=x c/b=x" });
+        assert_eq!(Vec::from_iter(one.err().into_iter().chain(other.err())), [Errno::NOTEMPTY.into()]);
+    });
 }

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use futures_util::future::join_all;
+use keel::exact::lease::LeaseKind;
 use tokio_util::sync::CancellationToken;
 
 use super::*;
@@ -33,7 +34,7 @@ fn readers_at_two_sites_keep_a_writer_and_a_rename_out_until_both_have_ended() {
         for (reader, own) in &readers {
             pass(200_000).await;
             assert_eq!(writer.volume.lock(file, EXCLUSIVE, None).await, BUSY);
-            assert!(!store.lock().leases.contains_key("d/lock"));
+            assert!(store.lock().leases.iter().all(|lease| lease.name.kind == LeaseKind::Shared));
             assert!(writer.volume.test_lock(file, EXCLUSIVE).await.unwrap().is_some());
             assert_eq!(writer.volume.test_lock(file, SHARED).await, Ok(None));
             for path in ["d", "d/lock"] {
@@ -73,7 +74,7 @@ fn a_writer_that_races_with_readers_is_alone_and_they_see_its_work() {
         };
         join_all((0..6).map(work)).await;
         pass(5000).await;
-        assert!(store.lock().leases.values().all(|(_, holder)| holder.is_none()));
+        assert!(store.lock().leases.is_empty());
     });
 }
 
@@ -93,16 +94,10 @@ fn a_holder_whose_lapsed_lock_a_rival_has_passed_is_told_and_does_not_get_it_bac
         with_seeds(5, async |store| {
             let ((here, mine), (there, theirs)) = (site(&store).await, site(&store).await);
             here.volume.lock(mine, first, None).await.unwrap();
-            let held = || store.lock().leases.values().filter(|(_, held)| held.is_some()).count();
-            for (_, since) in store.lock().leases.values_mut().filter_map(|(_, held)| held.as_mut()) {
-                since.seconds -= 100;
-            }
+            store.lock().leases[0].until -= 100;
             there.volume.lock(theirs, second, None).await.unwrap();
-            assert_eq!(held(), 1);
-            // The first holder's renewal saves its lease again, for a moment.
-            while held() == 1 {
-                pass(1).await;
-            }
+            pass(20_000).await;
+            assert_eq!(store.lock().leases.len(), 1);
             assert_eq!(here.volume.sync(mine).await.map_err(|error| error.errno()), Err(Errno::NOLCK));
             here.volume.close_handle(mine, 1);
             assert_eq!(here.volume.lock(mine, first, None).await, BUSY);

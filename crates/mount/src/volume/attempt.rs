@@ -100,6 +100,16 @@ impl Volume {
                     outcome => Ok(outcome),
                 };
             }
+            Err(Error::Lapsed) => {
+                drop(commits);
+                // The name may be the next holder's to write, so these bytes become a conflict's copy.
+                return match self.inspect(job).await? {
+                    Outcome::Overtaken { latest, .. } => {
+                        Ok(Outcome::Overtaken { latest, is_live: true, theirs: None })
+                    }
+                    outcome => Ok(outcome),
+                };
+            }
             result => return result,
         };
         // One that fails is the first of the next attempt.
@@ -166,8 +176,10 @@ impl Volume {
                 let label =
                     Some(Label { token: job.token, attempt: stage.attempt, replaces: Some(replaces) });
                 let (attributes, uploaded) = (*attributes, uploaded.clone());
-                let saved =
-                    self.remote.save(Save { path, replaces, attributes, contents, uploaded, label }, turn);
+                let needs_lease = !is_removal && self.was_written_under_lease(job.token, path);
+                let saved = self
+                    .remote
+                    .save(Save { path, replaces, attributes, contents, uploaded, label, needs_lease }, turn);
                 let revision = stage.attempt.revision;
                 saved.await.map(|(number, content)| Outcome::Saved { revision, number, content })
             } else {
@@ -181,6 +193,12 @@ impl Volume {
             self.state.lock().pending.order.note_early(lead.most_depth);
             refused = lead.request;
         }
+    }
+
+    fn was_written_under_lease(&self, token: Token, path: &str) -> bool {
+        let state = self.state.lock();
+        let written = state.pending.get(token).and_then(|entry| entry.under_lease.as_ref());
+        written.is_some_and(|(leased, _)| leased == path)
     }
 
     fn note_progress(&self, place: Option<u64>, progress: Progress) {

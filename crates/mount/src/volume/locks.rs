@@ -1,19 +1,21 @@
 //! `flock` and `fcntl`, on this machine and across sites.
 //!
 //! An exclusive lock needs the [lease](super::leases) of its file's name. A shared lock needs only that no other mount
-//! has it: its holder's file never changes, since another's save makes a new inode. But a lock on an empty file can only
+//! has it: its holder's file does not change while it lasts. But a lock on an empty file can only
 //! guard something else, so a shared one needs a share. Two shared locks need the lease itself:
 //!
 //! - One on an SQLite database in WAL mode, whose holder writes to the log beside it.
 //! - One of `fcntl` on an empty file that is open for writing. It can be made exclusive without ending, and two sites
 //!   that both tried would wait for each other for good.
 //!
-//! No lock is given on bytes that another's save has replaced.
+//! Another's save makes a new inode. A lock on the old one brings that up to date, or fails.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use keel::VersionNumber;
+use keel::exact::lease::LeaseKind;
 use rustix::io::Errno;
 use tokio_util::sync::CancellationToken;
 
@@ -21,7 +23,8 @@ use super::names::RACES;
 use super::{State, Volume};
 use crate::journal::Token;
 use crate::lock_table::{Lock, LockTable};
-use crate::remote::Stored;
+use crate::process::Process;
+use crate::remote::{LeaseName, Stored};
 use crate::tree::{Inode, Node, Standing, name_of};
 use crate::{Error, Result};
 
@@ -40,11 +43,9 @@ pub type Locked = BTreeMap<Inode, LockedFile>;
 #[derive(Default)]
 pub struct LockedFile {
     table: LockTable,
-    /// Whether it keeps the lease of its name. It does so until its last lock is gone, even if that is shared: SQLite
+    /// The lease that it keeps of its name. It does so until its last lock is gone, even if that is shared: SQLite
     /// shows by such a lock that its log is in use.
-    pub is_leased: bool,
-    /// Whether that is only a share.
-    pub is_shared: bool,
+    pub lease: Option<LeaseKind>,
     pub leased_at: Duration,
     /// Whether that lease has lapsed, so that another site may have had the lock too.
     pub is_lost: bool,
@@ -111,10 +112,48 @@ impl Volume {
                 .map(str::to_owned)
         };
         let Some(name) = name else { return Ok(None) };
-        let is_exclusive = self.is_leased_elsewhere(&name).await.map_err(no_lock)?;
-        let is_anothers =
-            is_exclusive || (lock.is_exclusive && self.has_rival(&name).await.map_err(no_lock)?);
-        Ok(is_anothers.then_some(Lock { pid: 0, is_exclusive, first: 0, last: i64::MAX as u64, ..lock }))
+        let kind = if lock.is_exclusive { LeaseKind::Exclusive } else { LeaseKind::Shared };
+        let theirs = self.rival_shown(name, kind).await.map_err(no_lock)?;
+        Ok(theirs.map(|kind| Lock {
+            pid: 0,
+            is_exclusive: kind == LeaseKind::Exclusive,
+            first: 0,
+            last: i64::MAX as u64,
+            ..lock
+        }))
+    }
+
+    /// As [`Self::rival_of`], and as recent as what the mount shows.
+    async fn rival_shown(&self, path: String, kind: LeaseKind) -> Result<Option<LeaseKind>> {
+        self.freshness.reach(self.need_to_show()?).await?;
+        self.rival_of(&LeaseName { path, kind }).await
+    }
+
+    pub fn note_appender(&self, inode: Inode) {
+        if let Ok(node) = self.state.lock().tree.node_mut(inode) {
+            node.has_had_an_appender = true;
+        }
+    }
+
+    /// Fails if the kernel still goes by the size that a file had before a lock brought it up to date.
+    pub fn check_append(&self, inode: Inode, offset: u64) -> Result<()> {
+        let state = self.state.lock();
+        if state.tree.node(inode)?.has_had_other_bytes && offset != state.stat(inode)?.size {
+            return Err(Errno::STALE.into());
+        }
+        Ok(())
+    }
+
+    /// The version that a lock has given this inode and its present size, if the kernel may still have earlier bytes.
+    pub fn unknown_to_kernel(&self, inode: Inode) -> Option<(VersionNumber, u64)> {
+        let state = self.state.lock();
+        Some((state.tree.node(inode).ok()?.unknown_to_kernel?, state.stat(inode).ok()?.size))
+    }
+
+    pub fn note_known_to_kernel(&self, inode: Inode, version: VersionNumber) {
+        if let Ok(node) = self.state.lock().tree.node_mut(inode) {
+            node.unknown_to_kernel.take_if(|unknown| *unknown == version);
+        }
     }
 
     /// A process has closed a descriptor, which ends all its locks of `fcntl` on that file.
@@ -148,15 +187,16 @@ impl Volume {
             let name = state.lock_name(inode).filter(|_| !is_local && !self.is_fixed());
             (name.map(str::to_owned), needs_lease, shares)
         };
+        let kind = if shares { LeaseKind::Shared } else { LeaseKind::Exclusive };
         let mut lease = None;
         if let Some(name) = &name {
             if needs_lease {
-                lease = self.lease_for_a_lock(&self.lease_name(name, shares)).await?;
+                lease = self.lease_for_a_lock(&LeaseName { path: name.clone(), kind }).await?;
             }
-            if lease.is_none() && (needs_lease || self.is_leased_elsewhere(name).await?) {
+            if lease.is_none() && (needs_lease || self.rival_shown(name.clone(), kind).await?.is_some()) {
                 return Ok(false);
             }
-            if !self.make_current(inode, name, needs_lease).await? && lock.is_exclusive {
+            if !self.make_current(inode, name, needs_lease, &lock).await? {
                 return Ok(false);
             }
         }
@@ -173,8 +213,8 @@ impl Volume {
         let file = state.locked.entry(inode).or_default();
         file.table.add(lock);
         if lease.is_some() {
-            file.is_shared = shares && (file.is_shared || !file.is_leased);
-            (file.is_leased, file.leased_at) = (true, self.remote.now());
+            file.lease = file.lease.filter(|own| *own == LeaseKind::Exclusive).or(Some(kind));
+            file.leased_at = self.remote.now();
         }
         if !lock.is_exclusive {
             self.unlocked.notify_waiters();
@@ -190,10 +230,10 @@ impl Volume {
         Ok(header.starts_with(b"SQLite format 3\0") && header.get(19) == Some(&2))
     }
 
-    /// Fails with `ESTALE` if Keel has other bytes under this name than those that the file began with, or if a mode
-    /// that was set has lost a conflict. If it has the same in a later version, a file that is open for writing takes that
-    /// over. Returns false if a lock here prevents it.
-    async fn make_current(&self, inode: Inode, name: &str, is_leased: bool) -> Result<bool> {
+    /// Gives a file Keel's latest version of its name, and a file that is open for writing the name too. Fails with `ESTALE`
+    /// if it [cannot](State::may_get_other_bytes) get those bytes, or if a mode that was set has lost a conflict. Returns
+    /// false if a lock here is in the way.
+    async fn make_current(&self, inode: Inode, name: &str, is_leased: bool, lock: &Lock) -> Result<bool> {
         let (parent, is_new) =
             self.state.lock().tree.node(inode).map(|it| (it.parent, it.is_named() && it.stored.is_none()))?;
         // Under a lease a new file is saved first, to find whether another site has made it. In a folder that is still
@@ -220,11 +260,22 @@ impl Volume {
             };
             let theirs =
                 self.remote.find(name).await?.filter(|item| item.path == name).and_then(|item| item.stored);
-            let is_same = |it: &Stored| Some(it.content) == own || (it.content.size, size) == (0, 0);
             let has_mode = |it: &Stored| new_mode.is_none() || it.attributes.mode == new_mode;
-            let theirs = theirs.filter(is_same).filter(has_mode).ok_or(Errno::STALE)?;
+            let theirs = theirs.filter(has_mode).ok_or(Errno::STALE)?;
+            let is_same = Some(theirs.content) == own || (theirs.content.size, size) == (0, 0);
             let mut state = self.state.lock();
-            if state.tree.node(inode)?.writers == 0 {
+            let node = state.tree.node(inode)?;
+            if node.is_named()
+                || node.stored.map(|it| it.number) > Some(theirs.number) && node.lost_path.is_none()
+            {
+                // Another lock has brought it up to date meanwhile.
+                continue;
+            } else if !is_same && !state.may_get_other_bytes(inode, theirs)? {
+                return Err(Errno::STALE.into());
+            } else if node.writers == 0 {
+                if !is_same {
+                    state.tree.node_mut(inode)?.take_other_bytes(theirs);
+                }
                 return Ok(true);
             }
             let parent = state.tree.make_way(name)?;
@@ -232,7 +283,7 @@ impl Volume {
             if other == Some(inode) {
                 return Ok(true);
             } else if other.is_some_and(|other| state.locked.contains_key(&other)) {
-                return Ok(false);
+                return Ok(is_same && !lock.is_exclusive);
             }
             let gives_way =
                 |it: &Node| it.folder.is_none() && it.stored.map(|it| it.number) <= Some(theirs.number);
@@ -241,10 +292,18 @@ impl Volume {
                 && !state.is_frozen(name)
             {
                 let node = state.tree.node_mut(inode)?;
-                node.take_marker(Some(theirs));
+                if is_same {
+                    node.take_marker(Some(theirs))
+                } else {
+                    node.take_other_bytes(theirs)
+                }
                 (node.path, node.lost_path, node.standing) = (name.into(), None, Standing::Named);
                 state.tree.folder_mut(parent)?.is_mixed |= other.is_none();
-                return state.tree.attach(parent, inode).map(|()| true);
+                state.tree.attach(parent, inode)?;
+                if let Some(known) = state.known(inode).filter(|_| !is_same) {
+                    known.note_update_by_lock(Process::from_raw(lock.pid as i32));
+                }
+                return Ok(true);
             }
         }
         Err(Errno::STALE.into())
@@ -275,7 +334,27 @@ impl Volume {
     }
 }
 
+impl Node {
+    fn take_other_bytes(&mut self, theirs: Stored) {
+        self.take_marker(Some(theirs));
+        self.has_had_other_bytes = true;
+        self.unknown_to_kernel = Some(theirs.number);
+    }
+}
+
 impl State {
+    /// Whether a lock may change a file's bytes under all who have it open. It must have none of its own. Another program that
+    /// only reads it, or has a lock, keeps its version. And the kernel cannot be told that the place to append is earlier.
+    fn may_get_other_bytes(&self, inode: Inode, theirs: Stored) -> Result<bool> {
+        let node = self.tree.node(inode)?;
+        let is_unchanged = node.token.is_none() && node.lost_path.is_none();
+        let keeps_no_reader =
+            (node.opens == 1 || node.opens == node.writers) && !self.locked.contains_key(&inode);
+        let misplaces_appends = node.has_had_an_appender && theirs.content.size < self.stat(inode)?.size;
+        let is_a_file = theirs.attributes.kind == keel::Kind::File && !theirs.is_lost;
+        Ok(is_unchanged && keeps_no_reader && !misplaces_appends && is_a_file)
+    }
+
     /// The path by which other sites know this file, unless it was removed here.
     pub(super) fn lock_name(&self, inode: Inode) -> Option<&str> {
         let node =
@@ -291,10 +370,7 @@ impl State {
 
     pub(super) fn require_lease_kept(&self, inode: Inode) -> Result<()> {
         if self.locked.get(&inode).is_some_and(|file| file.is_lost) {
-            return Err(Error::Refused(
-                Errno::NOLCK,
-                "its lock has lapsed, so another site may have taken it".into(),
-            ));
+            return Err(Error::Refused(Errno::NOLCK, Error::Lapsed.to_string()));
         }
         Ok(())
     }
@@ -318,11 +394,11 @@ impl State {
     }
 
     fn has_lease(&self, inode: Inode) -> bool {
-        self.locked.get(&inode).is_some_and(|file| file.is_leased && !file.is_lost)
+        self.locked.get(&inode).is_some_and(|file| file.lease.is_some() && !file.is_lost)
     }
 
     pub(super) fn has_sole_lease(&self, inode: Inode) -> bool {
-        self.has_lease(inode) && !self.locked[&inode].is_shared
+        self.has_lease(inode) && self.locked[&inode].lease == Some(LeaseKind::Exclusive)
     }
 
     fn is_unknown_elsewhere(&self, inode: Inode) -> bool {

@@ -80,7 +80,10 @@ impl Volume {
         }
         let now = self.remote.now();
         self.freshness.note_use(now);
-        Ok(Need { as_of: now.saturating_sub(WINDOW), seen: self.remote.seen()? })
+        Ok(Need {
+            as_of: now.saturating_sub(WINDOW).max(self.freshness.required_round()),
+            seen: self.remote.seen()?,
+        })
     }
 
     /// The same, with every save that has ended.

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel::exact::{Renaming, Round};
+use keel::exact::lease::Want;
+use keel::exact::{Guard, Renaming, Round};
 use keel::{Kind, VersionNumber};
 use rustix::io::Errno;
 
 use super::Volume;
-use super::locks::ASK_EVERY;
 use super::names::RACES;
 use crate::journal::{Attempt, Contents, Event, Move, MovingFile, Notice, Source, Token};
-use crate::remote::{Guard, Holder, Label, Save, Stored, Turn};
+use crate::remote::{Holder, Label, LeaseName, Save, Stored, Turn};
 use crate::tree::is_within;
 use crate::{Error, Result};
 
@@ -28,14 +28,19 @@ pub type Moved = BTreeMap<String, (VersionNumber, VersionNumber)>;
 
 impl Volume {
     pub(super) async fn move_all(&self, files: Vec<Renaming>) -> Result<Moved> {
-        self.move_provided(files, &[]).await
+        self.move_provided(files, None).await
     }
 
-    pub(super) async fn move_provided(&self, files: Vec<Renaming>, guards: &[Guard]) -> Result<Moved> {
+    /// With guards, even none, it is [one request](crate::remote::Remote::rename_provided).
+    pub(super) async fn move_provided(
+        &self,
+        files: Vec<Renaming>,
+        guards: Option<&[Guard]>,
+    ) -> Result<Moved> {
         let numbers = match (&files[..], guards) {
             ([], _) => Vec::new(),
-            (files, []) => self.remote.rename(files).await?,
-            (files, guards) => self.remote.rename_provided(files, guards, None).await?,
+            (files, None) => self.remote.rename(files).await?,
+            (files, Some(guards)) => self.remote.rename_provided(files, guards, None).await?,
         };
         Ok(Moved::from_iter(
             files.into_iter().zip(numbers).map(|(file, new)| (file.from, (file.version, new))),
@@ -43,12 +48,12 @@ impl Volume {
     }
 
     /// If this fails with a conflict, nothing has moved. With guards, it must all fit in one request.
-    pub(super) async fn move_in_parts(&self, plan: Move, guards: &[Guard]) -> Result<Moved> {
+    pub(super) async fn move_in_parts(&self, plan: Move, guards: Option<&[Guard]>) -> Result<Moved> {
         let plan = Arc::new(plan);
         let mut first = Vec::from_iter(plan.files.iter().map(|file| renaming(&plan, file)));
         first[0].replaces = Some(plan.replaces);
         let rest = first.split_off(self.remote.moved_together(&first)?);
-        if !rest.is_empty() && !guards.is_empty() {
+        if !rest.is_empty() && guards.is_some() {
             return Err(Error::Conflict);
         }
         // Keel would refuse a later request only after the first had applied.
@@ -68,7 +73,7 @@ impl Volume {
                 Err(Error::Conflict | Error::Posix(Errno::XDEV)) => self.move_the_rest(&plan, true).await,
                 error => error,
             },
-            Err(error) if error == Error::Conflict || error.is_denial() => {
+            Err(error) if matches!(error, Error::Conflict | Error::Leased(_)) || error.is_denial() => {
                 plan.end(&self.journal)?;
                 return Err(error);
             }
@@ -110,16 +115,19 @@ impl Volume {
     async fn finish_move(&self, plan: &Move) -> Result<()> {
         if self.settle_first_request(plan).await? {
             let names = [plan.from.as_str(), &plan.to];
+            // The mount that began it has ended, since this one has its journal.
+            if let Some(ended) = plan.holder.map(Holder).filter(|it| Some(*it) != self.settings.holder) {
+                for name in names.map(LeaseName::exclusive) {
+                    // One that cannot be ended lapses.
+                    _ = self.remote.change_lease(&name, ended, Want::End).await;
+                }
+            }
+            let since = self.remote.now();
             let both = loop {
-                if let Some(both) = self.lease_both(names).await? {
-                    break both;
+                match self.lease_both(names).await {
+                    Err(Error::Leased(rival)) => self.wait_for_rival(rival, since).await?,
+                    both => break both?,
                 }
-                // The mount that began it has ended, since this one has its journal.
-                let ended = plan.holder.map(Holder).filter(|it| Some(*it) != self.settings.holder);
-                for name in names {
-                    self.remove_lease_of(ended, name).await.or_else(Error::unless_conflict)?;
-                }
-                tokio::time::sleep(ASK_EVERY).await;
             };
             self.use_up_leases(both, self.resume_move(plan)).await?;
         }
@@ -128,7 +136,6 @@ impl Volume {
     }
 
     async fn resume_move(&self, plan: &Move) -> Result<()> {
-        self.outwait_locks(&plan.from, self.fresh_need()?).await?;
         let is_locked =
             self.state.lock().leased().any(|(_, name)| plan.files.iter().any(|file| file.path == name));
         if is_locked {
@@ -156,7 +163,15 @@ impl Volume {
         if self.remote.latest(path).await?.0 == version {
             // It may still be on its way. This save changes nothing but the version that it needs.
             let contents = &Contents::of(Some(Source { path: path.clone(), content }));
-            let save = Save { path, replaces: version, attributes, contents, uploaded: None, label: None };
+            let save = Save {
+                path,
+                replaces: version,
+                attributes,
+                contents,
+                uploaded: None,
+                label: None,
+                needs_lease: false,
+            };
             match self.remote.save(save, Turn::ANY).await {
                 Err(Error::Conflict) => {}
                 Err(error) if !error.is_denial() => return Err(error),

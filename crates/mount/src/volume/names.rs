@@ -6,7 +6,7 @@ use rustix::io::Errno;
 use super::{Stat, State, Volume};
 use crate::journal::{Change, Contents, Event, Token};
 use crate::order::SETTLE;
-use crate::remote::{Save, Stored, Turn, is_of_leases};
+use crate::remote::{Save, Stored, Turn};
 use crate::tree::{Inode, Node, Standing, folders_of, is_a_name, is_within, name_of, wall_time};
 use crate::{Error, Result};
 
@@ -58,7 +58,10 @@ impl Volume {
                 (None, _) => return self.make_here(&mut state, parent, node, events),
             }
         }
-        self.make_in_keel(parent, node).await
+        let made = self.make_in_keel(parent, node).await?;
+        // The file may be a lock. It is made, so the call succeeds. If this fails, so do the reads that would be stale.
+        _ = self.follow_last_holder().await;
+        Ok(made)
     }
 
     fn make_here(
@@ -105,6 +108,7 @@ impl Volume {
                     contents: &Contents::default(),
                     uploaded: None,
                     label: None,
+                    needs_lease: false,
                 };
                 match self.remote.save(save, Turn { after: after.clone(), ..Turn::ANY }).await {
                     Err(Error::Conflict) => races += 1,
@@ -233,8 +237,6 @@ impl State {
             format!("{}{name}{}", self.tree.folder(parent)?.0, if kind == Kind::Folder { "/" } else { "" });
         if name.len() > NAME_BYTES || path.len() > PATH_BYTES {
             Err(Errno::NAMETOOLONG.into())
-        } else if is_of_leases(&path) {
-            Err(Errno::PERM.into())
         } else {
             Ok(path)
         }

@@ -1,7 +1,7 @@
 //! Renaming. Keel decides, unless no other site can know of either name.
 //!
-//! A rename is first tried as [one request](guarded), whose guards show that no lock is in its way. If that cannot be done, or
-//! is refused, it takes [leases](super::leases) and looks.
+//! Keel refuses a move that another mount's lock is in the way of. A rename is first tried as [one request](guarded). If that
+//! cannot be done, or is refused, it looks, and a folder's takes the [leases](super::leases) of both names.
 
 mod guarded;
 
@@ -13,19 +13,15 @@ use keel::VersionNumber;
 use keel::exact::Renaming;
 use rustix::io::Errno;
 
-use super::locks::ASK_EVERY;
 use super::moves::{Moved, moving, require_room};
 use super::names::{PATH_BYTES, RACES};
 use super::outcome::copy_of;
 use super::{Recency, State, Volume};
 use crate::freshness::{Need, Stamp};
 use crate::journal::{Contents, Event, Move, Notice, Source};
-use crate::remote::{Save, Stored, Turn};
+use crate::remote::{LeaseName, Save, Stored, Turn};
 use crate::tree::{Inode, Node, Standing, is_within, name_of, wall_time};
 use crate::{Error, Result};
-
-/// A lease outlasts its lock by a moment, so a rename waits this long for one to end.
-pub const WAIT_FOR_LOCKS: Duration = Duration::from_secs(5);
 
 /// A folder, and a name in it.
 pub type Name<'a> = (Inode, &'a str);
@@ -89,19 +85,18 @@ impl Volume {
             return result;
         }
         if !is_folder {
-            let work = async {
-                let _until_it_is_done = frozen;
-                self.rename_in_keel(&rename, false).await
-            };
-            return self.with_lease_for_moving(&rename.old_path, work).await;
+            return self.rename_in_keel(&rename, false).await;
         }
         // These keep other sites' locks from the files, and their folders from the new name while that is still empty.
+        let since = self.remote.now();
         let both = loop {
-            if let Some(both) = self.lease_both(paths).await? {
-                break both;
+            match self.lease_both(paths).await {
+                Err(Error::Leased(rival)) => {
+                    self.room_for_folder(&rename).await?;
+                    self.wait_for_rival(rival, since).await?;
+                }
+                both => break both?,
             }
-            self.room_for_folder(&rename).await?;
-            tokio::time::sleep(ASK_EVERY).await;
         };
         let is_unsent = unsent.is_some();
         let work = async {
@@ -210,11 +205,6 @@ impl Volume {
             {
                 return Err(Errno::NOTEMPTY.into());
             }
-            // Two folders that are renamed to one name conflict by their markers.
-            let node = state.tree.node(*inode)?;
-            if is_folder && node.stored.is_none() && node.token.is_none() {
-                self.alter(state, *inode, Vec::new())?;
-            }
             return Ok(false);
         }
         if is_folder {
@@ -278,39 +268,17 @@ impl Volume {
     async fn lease_new_names(&self, rename: &Rename<'_>) -> Result<impl Send + use<>> {
         let names = {
             let state = self.state.lock();
-            let is_moved = |(inode, name): &(Inode, &str)| {
-                *inode == rename.inode
-                    || (rename.old_path.ends_with('/') && name.starts_with(&rename.old_path))
-            };
-            state
-                .leased()
-                .filter(is_moved)
-                .map(|(inode, name)| {
-                    Ok(self.lease_name(&rename.path_for(name)?, state.locked[&inode].is_shared))
-                })
-                .collect::<Result<BTreeSet<_>>>()?
-        };
-        let leases = try_join_all(names.iter().map(|name| self.lease(name))).await?;
-        Ok(leases.into_iter().collect::<Option<Vec<_>>>().ok_or(Errno::BUSY)?)
-    }
-
-    /// Another site's lease would not follow its file. Returns after a round that shows none at or below this path, or
-    /// fails with `EBUSY` once one has lasted. The caller must have the lease that keeps new ones away.
-    pub(super) async fn outwait_locks(&self, path: &str, mut need: Need) -> Result<()> {
-        let began = self.remote.now();
-        loop {
-            self.freshness.reach(need).await?;
-            if !self.has_anothers_lease(path).await? {
-                return Ok(());
-            } else if self.remote.now() >= began + WAIT_FOR_LOCKS {
-                return Err(Error::Refused(
-                    Errno::BUSY,
-                    "another mount has locked a file that would move".into(),
-                ));
+            let mut names = BTreeSet::new();
+            for (inode, name) in state.leases_in_use() {
+                if inode == rename.inode
+                    || (rename.old_path.ends_with('/') && name.path.starts_with(&rename.old_path))
+                {
+                    names.insert(LeaseName { path: rename.path_for(&name.path)?, ..name });
+                }
             }
-            tokio::time::sleep(ASK_EVERY).await;
-            need = self.fresh_need()?;
-        }
+            names
+        };
+        try_join_all(names.iter().map(|name| self.lease(name))).await
     }
 
     fn version_to_move(&self, rename: &Rename<'_>) -> Result<Stored> {
@@ -335,14 +303,17 @@ impl Volume {
         let stored = self.version_to_move(rename)?;
         let (mut may_go, is_new_name) = self.shown_target(rename);
         let need = Need { as_of: rename.began, ..self.usual_need()? };
-        self.outwait_locks(&rename.old_path, need).await?;
+        self.freshness.reach(need).await?;
+        let since = self.remote.now();
         // Keel itself lets a file have a folder's name.
         match self.remote.find(&rename.new_path).await? {
             Some(_) if !rename.may_replace => return Err(Errno::EXIST.into()),
             Some(item) if item.path != rename.new_path => return Err(Errno::ISDIR.into()),
             _ => {}
         }
-        for _ in 0..RACES {
+        let mut races = 0;
+        while races < RACES {
+            races += 1;
             let (latest, is_live) = self.remote.latest(&rename.new_path).await?;
             if is_live && !rename.may_replace {
                 return Err(Errno::EXIST.into());
@@ -365,6 +336,10 @@ impl Volume {
                     (latest, _) if latest != stored.number => return Err(Errno::STALE.into()),
                     _ => {}
                 },
+                Err(Error::Leased(rival)) => {
+                    races -= 1;
+                    self.wait_for_rival(rival, since).await?;
+                }
                 Ok(moved) if !is_live => {
                     return self.report_namesakes(&rename.new_path).await.map(|()| moved);
                 }
@@ -383,7 +358,15 @@ impl Volume {
         let contents = &Contents::of(Some(Source { path: path.into(), content }));
         self.remote
             .save(
-                Save { path: &copy, replaces, attributes, contents, uploaded: None, label: None },
+                Save {
+                    path: &copy,
+                    replaces,
+                    attributes,
+                    contents,
+                    uploaded: None,
+                    label: None,
+                    needs_lease: false,
+                },
                 Turn::ANY,
             )
             .await?;
@@ -392,13 +375,14 @@ impl Volume {
         Ok(Some(number))
     }
 
-    /// The first request moves the marker, and so settles who has the new name before any other file moves.
+    /// Both names must be leased.
     async fn move_folder(&self, rename: &Rename<'_>) -> Result<Moved> {
         self.freshness.reach(self.fresh_need()?).await?;
         let (marker, _) = self.room_for_folder(rename).await?;
-        self.outwait_locks(&rename.old_path, self.usual_need()?).await?;
-        let moved = self.move_in_parts(self.plan_move(rename, marker).await?, &[]).await;
-        if moved == Err(Error::Conflict) && self.remote.latest(&rename.old_path).await?.1 {
+        let moved = self.move_in_parts(self.plan_move(rename, marker).await?, None).await;
+        if moved == Err(Error::Conflict) && self.remote.find(&rename.old_path).await?.is_none() {
+            return Err(Errno::NOENT.into());
+        } else if moved == Err(Error::Conflict) {
             self.room_for_folder(rename).await?;
         } else if moved.is_ok() {
             self.report_namesakes(&rename.new_path).await?;

@@ -86,7 +86,7 @@ impl Volume {
         if self.require_no_loss().await.is_err() {
             (self.settings.tell)(Notice::MaybeDropped);
         }
-        self.remove_leases().await;
+        self.end_leases().await;
         self.state.lock().failures.end_all();
         Ok(())
     }

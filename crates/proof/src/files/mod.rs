@@ -10,6 +10,7 @@ pub(crate) mod deletion;
 pub mod first_rules;
 pub mod grant;
 pub mod guard;
+pub mod lease;
 pub(crate) mod ledger;
 pub(crate) mod moves;
 pub mod overlap;

@@ -5,7 +5,8 @@ use std::io;
 use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::{GUARDS, PATH_BYTES};
+use crate::lease::Holder;
+use crate::limits::{GUARDS, PAIRS, PATH_BYTES};
 use crate::{Condition, Invalid, Key, Op, Request};
 
 /// The first bytes of an encoded [`Op::Save`], [`Op::Delete`], [`Op::Move`], [`Op::Publish`], [`Op::Extending`],
@@ -17,6 +18,10 @@ const CHANGES: [u8; 7] = [0, 1, 22, 45, 47, 54, 65];
 pub struct Provided {
     pub guards: Vec<Guard>,
     pub names: Names,
+    /// The names that a file and a folder may share all the same, in their order.
+    pub pairs: Vec<Clash>,
+    /// Whose leases are the author's own.
+    pub holder: Option<Holder>,
     pub op: Op,
 }
 
@@ -26,6 +31,10 @@ pub enum Guard {
     Path(String, Condition),
     /// No live file's path starts with this.
     NothingBelow(String),
+    /// The update's holder has an exclusive lease of this file, and no rival has passed it (rule X12).
+    Leased(String),
+    /// The holder of this move could take an exclusive lease of this file or folder.
+    Unleased(String),
 }
 
 /// Which names an update's new paths may have.
@@ -44,7 +53,7 @@ pub enum Names {
 pub struct Stamp(pub u64);
 
 /// Where an update would give a file and a folder one name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Clash {
     /// An index into [`Request::made_paths`].
     pub path: u16,
@@ -55,11 +64,11 @@ pub struct Clash {
 /// Does not take itself, since decoding must not nest without bound.
 impl BorshDeserialize for Provided {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (guards, names, variant) = BorshDeserialize::deserialize_reader(reader)?;
+        let (guards, names, pairs, holder, variant) = BorshDeserialize::deserialize_reader(reader)?;
         if !CHANGES.contains(&variant) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "only a change of files has guards"));
         }
-        Ok(Self { guards, names, op: Op::deserialize_variant(reader, variant)? })
+        Ok(Self { guards, names, pairs, holder, op: Op::deserialize_variant(reader, variant)? })
     }
 }
 
@@ -68,13 +77,22 @@ impl Provided {
         if self.guards.len() > GUARDS || self.guards.iter().any(|guard| guard.path().len() > PATH_BYTES) {
             return Err(Invalid::Malformed("an update may have 32 guards, with paths of at most 1024 bytes"));
         }
+        if self.pairs.len() > PAIRS || !self.pairs.is_sorted() {
+            return Err(Invalid::Malformed("an update may keep 512 pairs, in their order"));
+        }
         Ok(())
+    }
+
+    /// Whether a file and a folder may share the name that is so many bytes of the made path with this index.
+    pub fn keeps_pair(&self, index: usize, name_bytes: usize) -> bool {
+        self.pairs.binary_search(&Clash { path: index as u16, name_bytes: name_bytes as u16 }).is_ok()
     }
 }
 
 impl Guard {
     pub fn path(&self) -> &str {
-        let (Self::Path(path, _) | Self::NothingBelow(path)) = self;
+        let (Self::Path(path, _) | Self::NothingBelow(path) | Self::Leased(path) | Self::Unleased(path)) =
+            self;
         path
     }
 }
@@ -113,6 +131,30 @@ impl Op {
         Self::Provided(provided)
     }
 
+    /// This change of files, which may give a file and a folder each of these names.
+    pub fn keeping_pairs(self, pairs: Vec<Clash>) -> Self {
+        let mut provided = self.into_provided();
+        provided.pairs = pairs;
+        Self::Provided(provided)
+    }
+
+    /// This change of files, as one of this holder's.
+    pub fn by_holder(self, holder: Holder) -> Self {
+        let mut provided = self.into_provided();
+        provided.holder = Some(holder);
+        Self::Provided(provided)
+    }
+
+    pub fn holder(&self) -> Option<Holder> {
+        if let Self::Provided(provided) = self { provided.holder } else { None }
+    }
+
+    /// The paths of its guards that are [`Guard::Unleased`].
+    pub fn unleased_paths(&self) -> impl Iterator<Item = &str> {
+        let guards = if let Self::Provided(provided) = self { &provided.guards[..] } else { &[] };
+        guards.iter().filter(|guard| matches!(guard, Guard::Unleased(_))).map(Guard::path)
+    }
+
     /// Whether this is a change of files that can make a path, but for S3's calls.
     pub fn makes_paths(&self) -> bool {
         matches!(self.plain(), Self::Save { .. } | Self::Move(_) | Self::Publish(_))
@@ -138,7 +180,13 @@ impl Op {
     fn into_provided(self) -> Box<Provided> {
         match self {
             Self::Provided(provided) => provided,
-            op => Box::new(Provided { guards: Vec::new(), names: Names::Any, op }),
+            op => Box::new(Provided {
+                guards: Vec::new(),
+                names: Names::Any,
+                pairs: Vec::new(),
+                holder: None,
+                op,
+            }),
         }
     }
 }
@@ -161,7 +209,8 @@ mod tests {
         let content = Content::of_chunk(b"");
         let save = Op::Save { condition: Condition::Always, content, metadata: Default::default() };
         let decodes = |op: Op| {
-            let provided = Provided { guards: Vec::new(), names: Names::Tree, op };
+            let provided =
+                Provided { guards: Vec::new(), names: Names::Tree, pairs: Vec::new(), holder: None, op };
             borsh::from_slice::<Op>(&crate::encode(&Op::Provided(provided.into()))).is_ok()
         };
         let changes = [

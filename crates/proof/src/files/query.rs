@@ -149,6 +149,8 @@ pub enum Query {
     OwnProjects(Key),
     /// The grants that one key may use in the key's project: her own, and her groups'. The path only picks the ring.
     GrantsOf(Key, PublicKey),
+    /// A page of one path's leases, an exclusive one first (rule X12).
+    Leases(Key),
 }
 
 /// The result of a [`Query`].
@@ -227,6 +229,8 @@ pub enum Found {
         projects: Vec<(ProjectId, Option<String>)>,
         next: Key,
     },
+    /// With the timeline, which tells which of them have lapsed.
+    Leases(Vec<crate::lease::Lease>, state::Timeline),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -267,6 +271,7 @@ impl Query {
             | Self::History { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
+            | Self::Leases(key)
             | Self::Standing(key, _)
             | Self::Transfers(key, _)
             | Self::Account(key)
@@ -307,6 +312,7 @@ impl Query {
             | Self::Snapshots { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
+            | Self::Leases(key)
             | Self::Standing(key, _)
             | Self::Transfers(key, _)
             | Self::Account(key)
@@ -374,6 +380,7 @@ impl Query {
             | Self::History { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
+            | Self::Leases(key)
             | Self::Standing(key, _)
             | Self::Transfers(key, _)
             | Self::Account(key)

@@ -20,6 +20,7 @@ use crate::first_rules::{GiveRoom, QuotaShares, TakeRoom};
 use crate::grant::GrantChange;
 use crate::group::Membership;
 use crate::guard::Guarded;
+use crate::lease::{LeaseChange, Rival};
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::overlap::Extending;
 use crate::propagation::ProjectChange;
@@ -229,6 +230,8 @@ pub enum Op {
     /// Deletes all of these files, or none (rule X11).
     DeleteFiles(Vec<Deletion>),
     Bundled(Box<Bundled>),
+    /// A writer takes, renews or ends a lease (rule X12).
+    Lease(Box<LeaseChange>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -383,6 +386,12 @@ pub enum Refusal {
     Uncleared(Stamp),
     #[error("the link has no room left for a file of that size; ask whoever made it for another")]
     LinkFull,
+    #[error(transparent)]
+    Leased(Rival),
+    #[error("its lock has lapsed, so another site may have taken it")]
+    Lapsed,
+    #[error("the project has 65,536 locks in one ring, which is the most")]
+    TooManyLeases,
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.
@@ -439,7 +448,7 @@ impl Op {
             | Self::VouchForLoss(..) => Ruleset::THIRD..=Ruleset::NEWEST,
             Self::After(_) | Self::Recover { .. } => Ruleset::FOURTH..=Ruleset::NEWEST,
             Self::Bundled(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
-            Self::Provided(_) | Self::ClearName(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
+            Self::Provided(_) | Self::ClearName(_) | Self::Lease(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             Self::ConfirmMembers { .. } | Self::ConfirmPlainProjects(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
             Self::AddDevice(_) | Self::EndDevice(_) | Self::EndPerson(_) | Self::Grant(_) => {
                 Ruleset::FOURTH..=Ruleset::NEWEST
@@ -531,6 +540,9 @@ impl Request {
         }
         if let Op::Move(moves) = self.op.plain() {
             Move::check_shape(moves, &self.key.path)?;
+        }
+        if let Op::Lease(change) = &self.op {
+            change.check_shape(&self.key.path)?;
         }
         if let Op::DeleteFiles(files) = &self.op {
             Deletion::check_shape(files, &self.key.path)?;

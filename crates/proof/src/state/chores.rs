@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::schema::{self, CHORES};
-use super::{Changes, Reached};
+use super::{Changes, LeaseWalk, Reached};
 use crate::map::MissingNode;
 use crate::{ProjectId, Time};
 
@@ -23,6 +23,8 @@ pub enum ChoreKind {
     EndIdlePublications,
     /// Moves the first rules' deletes to the deleted names, from this path on, and then those of each later project.
     MoveOldDeletes(String),
+    /// Drops the leases that can no longer be renewed, in the rest of this walk.
+    DropOldLeases(LeaseWalk),
 }
 
 impl Chore {
@@ -32,6 +34,7 @@ impl Chore {
             ChoreKind::Unpin(_) => 0,
             ChoreKind::EndIdlePublications => 1,
             ChoreKind::MoveOldDeletes(_) => 2,
+            ChoreKind::DropOldLeases(_) => 3,
         });
         key
     }

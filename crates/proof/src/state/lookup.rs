@@ -57,6 +57,7 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
             let grants = super::grants::usable_by(map, key.project, user)?;
             Ok(Found::Grants { grants: grants.into_iter().map(|grant| (*user, grant)).collect(), next: None })
         }
+        Query::Leases(key) => super::leases::page(map, key),
         Query::Keyring { key, from } => keyring::page(map, key.project, *from),
         Query::Watermarks(key) => propagation::watermarks(map, key.project).map(Found::Watermarks),
         Query::Register { part, from, .. } => super::register::page(map, *part, from),

@@ -38,6 +38,8 @@
 //! | a project's snapshots | 3, name, 0, folder | `Cited` |
 //! | a project's publications | nothing | every open `Publication` |
 //! | a project's grants | user | her grants, and their `GrantsEnd` |
+//! | a project's leases | 0 | how many it has |
+//! | a project's leases | path, kind, author, holder | `Lease` |
 //! | ends of grants | last loss, when it is due, project, user | `GrantsEnd` |
 //! | chores | when it is due, project, kind | `Chore` |
 //! | sweeps | when it is due, project | `Sweep` |
@@ -122,6 +124,7 @@ pub(super) enum Part {
     Overlaps = 16,
     Erasures = 17,
     Grants = 18,
+    Leases = 19,
 }
 
 /// The parts whose values are versions, in the order in which the collector walks them. A version moves only to a later

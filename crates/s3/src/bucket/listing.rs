@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use keel::raw::Links;
-use keel_client::{Error, LEASE_SECONDS, Lister, is_lease};
+use keel_client::{Error, Lister};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::state::Moment;
 use keel_proof::{Key, KeyRange, Listed};
@@ -65,13 +65,9 @@ impl<'a> Listing<'a> {
         Ok(self.page.pop_front())
     }
 
-    /// As [`Self::next`], but passes over Keel's marker of a folder that holds anything, and mounts' locks.
+    /// As [`Self::next`], but passes over Keel's marker of a folder that holds anything.
     pub async fn next_shown(&mut self) -> Result<Option<Listed>> {
         while let Some(item) = self.next().await? {
-            if self.is_a_held_lock(&item) {
-                self.wanted += 1;
-                continue;
-            }
             let Some((folder, _)) = keels_marker(&item) else { return Ok(Some(item)) };
             self.wanted += 1;
             self.fill().await?;
@@ -81,15 +77,6 @@ impl<'a> Listing<'a> {
             }
         }
         Ok(None)
-    }
-
-    /// A tool that syncs the bucket would delete it. One that has lapsed is shown, so that the bucket can be emptied.
-    fn is_a_held_lock(&self, item: &Listed) -> bool {
-        let (Listed::File { path, version }, Some(page)) = (item, &self.lister.evidence) else {
-            return false;
-        };
-        is_lease(path, &version.metadata)
-            && page.certificate.header.time.since(version.time).as_secs() < LEASE_SECONDS
     }
 
     /// Reads until there is a next item, or the listing has ended.

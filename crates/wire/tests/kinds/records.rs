@@ -161,8 +161,30 @@ fn requests(pins: &mut Pins) {
             folder_bytes: 2,
             op: Op::Delete { condition: Condition::Absent },
         })),
+        Op::Lease(Box::new(lease::LeaseChange {
+            path: "path".into(),
+            kind: lease::LeaseKind::Shared,
+            holder: lease::Holder(1),
+            serial: 2,
+            want: lease::Want::End,
+        })),
     ]);
-    pins.variants([Guard::Path("path".into(), Condition::Absent), Guard::NothingBelow("path".into())]);
+    pins.variants([lease::LeaseKind::Exclusive, lease::LeaseKind::Shared]);
+    pins.variants([lease::Want::Take, lease::Want::Renew, lease::Want::End]);
+    pins.variants([lease::Rival::File, lease::Rival::Folder]);
+    pins.structure(lease::Lease {
+        kind: lease::LeaseKind::Shared,
+        author: USER,
+        holder: lease::Holder(1),
+        serial: 2,
+        until: TIME,
+    });
+    pins.variants([
+        Guard::Path("path".into(), Condition::Absent),
+        Guard::NothingBelow("path".into()),
+        Guard::Leased("path".into()),
+        Guard::Unleased("path".into()),
+    ]);
     pins.variants([Names::Any, Names::Tree, Names::Cleared(Stamp(1))]);
     pins.variants([
         News::Revoked(USER),
@@ -245,6 +267,7 @@ fn requests(pins: &mut Pins) {
         Query::Grants { key: Key::new(PROJECT, "path"), from: USER },
         Query::OwnProjects(key()),
         Query::GrantsOf(key(), USER),
+        Query::Leases(key()),
     ]);
     pins.structure(keel_proof::state::Loss {
         era: keel_proof::Era(3),
@@ -295,6 +318,7 @@ fn snapshots(pins: &mut Pins) {
         ChoreKind::Unpin(None),
         ChoreKind::EndIdlePublications,
         ChoreKind::MoveOldDeletes(folder()),
+        ChoreKind::DropOldLeases(keel_proof::state::LeaseWalk::below("")),
     ]);
     pins.structure(Citation {
         founding: founding(),
@@ -470,6 +494,9 @@ fn state(pins: &mut Pins) {
         Clash(keel_proof::provided::Clash { path: 1, name_bytes: 2 }),
         Uncleared(Stamp(1)),
         LinkFull,
+        Leased(lease::Rival::File),
+        Lapsed,
+        TooManyLeases,
     ]);
 }
 

@@ -43,6 +43,7 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
         Query::Members { key: key.clone(), from: keel_proof::PublicKey([0; 32]) },
         Query::Keyring { key: Key::new(attacker.project, ""), from: 0 },
         Query::Takeovers(key.clone()),
+        Query::Leases(key.clone()),
         Query::Grants { key: key.clone(), from: keel_proof::PublicKey([0; 32]) },
         Query::Feed(Box::new(keel_proof::state::FeedQuery {
             may_wait: false,

@@ -15,6 +15,7 @@ use futures_util::{FutureExt, StreamExt};
 use keel_proof::call::Action;
 use keel_proof::content::{CHUNK_BYTES, CommonStart, Content};
 use keel_proof::limits::INLINE_BYTES;
+use keel_proof::provided::Guard;
 use keel_proof::{Blob, Condition, Key, Ledger, Metadata, Op, ProjectId, Receipt, Refusal, RequestKey, Time};
 use keel_wire::reply::Declined;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -59,6 +60,7 @@ pub struct Staged {
     pub(super) start: Option<Box<CommonStart>>,
     /// The request that must have applied before the save does.
     earlier: Option<RequestKey>,
+    guards: Vec<Guard>,
 }
 
 impl Staged {
@@ -69,12 +71,27 @@ impl Staged {
         receipts: Vec<Receipt>,
         began: Time,
     ) -> Self {
-        Self { content: readers, stored, project, bytes, receipts, began, start: None, earlier: None }
+        Self {
+            content: readers,
+            stored,
+            project,
+            bytes,
+            receipts,
+            began,
+            start: None,
+            earlier: None,
+            guards: Vec::new(),
+        }
     }
 
     /// Has the save apply only if this request has (rule X6). Pass the content through [`User::store`] first.
     pub fn after(self, earlier: Option<RequestKey>) -> Self {
         Self { earlier, ..self }
+    }
+
+    /// The same content, whose save has these guards.
+    pub fn provided(self, guards: Vec<Guard>) -> Self {
+        Self { guards, ..self }
     }
 
     pub(in crate::handle) fn roots(&self) -> Roots {
@@ -120,7 +137,7 @@ impl User {
         op: Op,
         staged: Staged,
     ) -> Result<SignedUpdate, Error> {
-        let Staged { project, bytes, receipts, began, start, earlier, .. } = staged;
+        let Staged { project, bytes, receipts, began, start, earlier, guards, .. } = staged;
         if project != key.project && (project.is_private() || key.project.is_private()) {
             return Err(PrivacyError::Bypassed.into());
         }
@@ -130,7 +147,7 @@ impl User {
             Some(start) => op.extending(*start),
             None => op,
         };
-        let signed_update = self.sign(key, op.after(earlier), bytes)?;
+        let signed_update = self.sign(key, op.after(earlier).provided(guards), bytes)?;
         signed_update.set_receipts(receipts);
         signed_update.set_upload_began(began);
         Ok(signed_update)

@@ -1,20 +1,17 @@
 //! A rename as one request, with no lease and no read between sites. Keel checks that no lock is in its way.
 
-use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
-use keel::exact::Renaming;
+use keel::exact::{Guard, Renaming};
 use keel::{Kind, VersionNumber};
 use rustix::io::Errno;
 
 use super::Rename;
 use crate::journal::Token;
 use crate::order::{Coming, Progress};
-use crate::remote::{Guard, Request, SHARES};
-use crate::tree::{folder_of, folders_of, is_within};
+use crate::remote::Request;
 use crate::volume::attempt::Outcome;
-use crate::volume::leases::file_of;
 use crate::volume::moves::Moved;
 use crate::volume::{State, Volume};
 use crate::{Error, Result};
@@ -23,7 +20,7 @@ use crate::{Error, Result};
 const RECHECK: Duration = Duration::from_millis(2);
 
 impl Volume {
-    /// Both names must be frozen. `None` if nothing has moved, and leases must decide.
+    /// Both names must be frozen. `None` if nothing has moved, and the rename must look.
     pub(super) async fn rename_by_guards(&self, rename: &Rename<'_>, is_folder: bool) -> Option<Result<()>> {
         let guards = self.guards_for(rename, is_folder)?;
         let stamp = self.freshness.for_update();
@@ -33,7 +30,7 @@ impl Volume {
             self.move_file_provided(rename, &guards).await
         };
         match moved {
-            Err(Error::Conflict | Error::Posix(Errno::XDEV)) => None,
+            Err(Error::Conflict | Error::Leased(_) | Error::Posix(Errno::XDEV)) => None,
             moved => Some(self.conclude_rename(rename, is_folder, stamp, moved)),
         }
     }
@@ -55,15 +52,18 @@ impl Volume {
         saving.await.map(|()| None)
     }
 
-    /// `None` if the ring cannot check them, or this mount's own lease would break them.
+    /// `None` if the ring cannot check them.
     fn guards_for(&self, rename: &Rename<'_>, is_folder: bool) -> Option<Vec<Guard>> {
-        let has_own_lease = {
-            let leases = &self.state.lock().leases;
-            let next = leases.range(rename.old_path.clone()..).next();
-            next.is_some_and(|(name, _)| is_within(file_of(name), &rename.old_path))
-        };
-        Some(rename.guards(is_folder))
-            .filter(|guards| !has_own_lease && self.remote.can_guard(&rename.old_path, guards))
+        let Rename { old_path, new_path, .. } = rename.clone();
+        let mut guards = Vec::new();
+        if is_folder {
+            guards = vec![
+                Guard::Unleased(old_path),
+                Guard::Unleased(new_path.clone()),
+                Guard::NothingBelow(new_path),
+            ];
+        }
+        Some(guards).filter(|guards| self.remote.can_guard(&rename.old_path, guards))
     }
 
     /// The latest version at a file's new name. It is a conflict unless the file may replace that with no copy.
@@ -79,14 +79,14 @@ impl Volume {
         let file = rename.of(rename.old_path.clone(), self.version_to_move(rename)?)?;
         let files = vec![Renaming { replaces: Some(self.version_to_replace(rename).await?), ..file }];
         self.remote.moved_together(&files)?;
-        self.move_provided(files, guards).await
+        self.move_provided(files, Some(guards)).await
     }
 
     async fn move_folder_provided(&self, rename: &Rename<'_>, guards: &[Guard]) -> Result<Moved> {
         // A file that was saved before the call must not stay behind.
         self.freshness.reach(self.fresh_need()?).await?;
         let (marker, false) = self.room_for_folder(rename).await? else { return Err(Error::Conflict) };
-        self.move_in_parts(self.plan_move(rename, marker).await?, guards).await
+        self.move_in_parts(self.plan_move(rename, marker).await?, Some(guards)).await
     }
 
     /// Waits until the save of the file's last close has left.
@@ -181,25 +181,5 @@ impl State {
             || is_in_the_way(&rename.new_path)
             || pending.saves().below("").any(|(path, _)| path.ends_with('/'));
         Some(token).filter(|_| is_on_its_way && is_last && !waits_for_more)
-    }
-}
-
-impl Rename<'_> {
-    /// The ring orders the move before or after each lease. A later one's holder begins with a round, and so sees the move.
-    fn guards(&self, is_folder: bool) -> Vec<Guard> {
-        let Self { old_path, new_path, .. } = self;
-        if !is_folder {
-            return vec![
-                Guard::NoLease(old_path.clone()),
-                Guard::NoLeaseBelow(format!("{old_path}{SHARES}")),
-            ];
-        }
-        let mut guards = BTreeSet::from([Guard::EmptyFolder(new_path.clone())]);
-        for path in [old_path, new_path] {
-            guards.insert(Guard::NoLeaseBelow(path.clone()));
-            // Another mount may be moving a folder above.
-            guards.extend(folders_of(folder_of(path)).map(|above| Guard::NoLease(above.into())));
-        }
-        Vec::from_iter(guards)
     }
 }
