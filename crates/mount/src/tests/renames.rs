@@ -313,3 +313,35 @@ fn of_two_sites_only_one_renames_a_folder_that_has_no_marker_to_one_name() {
         assert_eq!(Vec::from_iter(one.err().into_iter().chain(other.err())), [Errno::NOTEMPTY.into()]);
     });
 }
+
+/// As Git closes its logs after the branch's lock, and removes another lock before it renames the index.
+#[test]
+fn a_files_move_leaves_behind_other_files_folders_and_removals_and_never_applies_first() {
+    let behind = std::cell::Cell::new(0);
+    with_seeds(100, async |store| {
+        let site = Site::new(&store).await;
+        for name in ["index", "other"] {
+            site.save(name, "x").await;
+        }
+        site.settle().await;
+        store.lock().loses_answers = fastrand::bool();
+        site.append("lock", "x").await;
+        site.mkdir("empty").await.unwrap();
+        site.append("log", "x").await;
+        site.rename("lock", "branch", true).await.unwrap();
+        site.remove("other", false).await.unwrap();
+        site.rename("index", "last", true).await.unwrap();
+        site.settle().await;
+        assert_eq!(listing(&store), "branch=x empty/= last=x log=x");
+        for state in store.lock().states() {
+            let has = |path: &str| state.contains_key(path);
+            assert!(
+                (!has("branch") || has("empty/") && has("log")) && !(has("last") && has("other")),
+                "{state:?}"
+            );
+        }
+        assert!(site.notices.lock().is_empty());
+        behind.update(|count| count + store.lock().moves_behind_a_save);
+    });
+    assert!(behind.get() > 140, "{behind:?}");
+}

@@ -68,8 +68,10 @@ impl Volume {
     pub(super) async fn flush_finished(&self) -> Result<()> {
         let (last, folders) = {
             let pending = &self.state.lock().pending;
-            let folders = pending.saves().below("").filter(|(path, _)| path.ends_with('/'));
-            (pending.order.last(), Vec::from_iter(folders.map(|(_, token)| token)))
+            (
+                pending.order.last(),
+                Vec::from_iter(pending.changed_folders().into_iter().map(|(_, token)| token)),
+            )
         };
         let (files, folders) = tokio::join!(self.flush_closes(last), self.flush(folders));
         files.and(folders.or_else(Error::unless_conflict))
@@ -117,6 +119,12 @@ impl State {
 }
 
 impl Pending {
+    /// The folders that have been made or changed, in the order of their paths.
+    pub(super) fn changed_folders(&self) -> Vec<(String, Token)> {
+        let folders = self.saves().below("").filter(|(path, _)| path.ends_with('/'));
+        Vec::from_iter(folders.map(|(path, token)| (path.into(), token)))
+    }
+
     /// The changes that have a place up to this one.
     fn closed_up_to(&self, last: u64) -> Vec<Token> {
         let is_first = |(number, token): &(u64, Token)| {

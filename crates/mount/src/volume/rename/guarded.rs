@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use super::Rename;
 use crate::journal::Token;
 use crate::order::{Coming, Progress};
-use crate::remote::Request;
+use crate::remote::{Request, Stored};
 use crate::volume::attempt::Outcome;
 use crate::volume::moves::Moved;
 use crate::volume::{State, Volume};
@@ -18,6 +18,13 @@ use crate::{Error, Result};
 
 /// How often a rename that has applied looks whether its file's save has been answered too.
 const RECHECK: Duration = Duration::from_millis(2);
+
+/// The version that a move names.
+#[derive(Clone, Copy)]
+enum Source {
+    Saved(Stored),
+    Coming(Token, Coming),
+}
 
 impl Volume {
     /// Both names must be frozen. `None` if nothing has moved, and the rename must look.
@@ -35,21 +42,45 @@ impl Volume {
         }
     }
 
-    /// As [`Self::save_closed_files`]. If the file that was closed last is the one to move, its move leaves right behind its
-    /// save (rule X6), and this returns the rename's result.
+    /// As [`Self::save_closed_files`]. A file's move may leave right behind the last of those saves (rule X6), and this then
+    /// returns the rename's result.
     pub(super) async fn save_and_rename_at_once(&self, rename: &Rename<'_>) -> Result<Option<Result<()>>> {
+        let Some(last) = self.line_up_for(rename) else {
+            return self.save_closed_files(rename).await.map(|()| None);
+        };
         let mut saving = pin!(self.save_closed_files(rename));
-        let sent = tokio::select! {
+        let lead = tokio::select! {
             biased;
             saved = &mut saving => return saved.map(|()| None),
-            sent = self.last_save_sent(rename) => sent,
+            lead = self.turn(last + 1, &rename.new_path, None) => lead,
         };
-        if let Some((request, coming)) = sent
-            && let Some(result) = self.move_behind(rename, request, coming).await
+        if let Some(request) = lead.request
+            && let Some(result) = self.move_behind(rename, request, last).await
         {
             return Ok(Some(result));
         }
         saving.await.map(|()| None)
+    }
+
+    /// Gives each folder that has been made or changed a place, so that all which a file's move must follow is in one line.
+    /// Returns the last number of that line, if the move can follow it.
+    fn line_up_for(&self, Rename { old_path, new_path, .. }: &Rename<'_>) -> Option<u64> {
+        let mut state = self.state.lock();
+        let folders = state.pending.changed_folders();
+        let is_in_its_ring = |path: &str| self.remote.can_follow(path, new_path);
+        // After a kill, only the old name's history would show that its save has applied.
+        if old_path.ends_with('/') || self.usage().forgets_soon || !is_in_its_ring(old_path) {
+            return None;
+        }
+        // ⚠ A rename that is under way must not come to wait for a folder that it has frozen.
+        let may_be_placed = state.frozen.is_empty() && folders.iter().all(|(path, _)| is_in_its_ring(path));
+        if !folders.is_empty() && !may_be_placed {
+            return None;
+        }
+        for (_, token) in folders {
+            state.pending.note_close(token, self.remote.now());
+        }
+        Some(state.pending.order.last())
     }
 
     /// `None` if the ring cannot check them.
@@ -89,51 +120,40 @@ impl Volume {
         self.move_in_parts(self.plan_move(rename, marker).await?, Some(guards)).await
     }
 
-    /// Waits until the save of the file's last close has left.
-    async fn last_save_sent(&self, rename: &Rename<'_>) -> Option<(Request, Coming)> {
-        let mut progress = {
-            let state = self.state.lock();
-            let token =
-                state.tree.node(rename.inode).ok().filter(|node| node.attributes.kind == Kind::File)?.token?;
-            let place = state.pending.get(token)?.closes.last_number()?;
-            state.pending.order.place(place)?.progress.subscribe()
-        };
-        match &*progress.wait_for(|progress| !matches!(progress, Progress::Unsent)).await.ok()? {
-            Progress::Sent { request, coming, .. } => Some((request.clone(), (*coming)?)),
-            _ => None,
-        }
-    }
-
-    /// `None` if nothing has moved.
-    async fn move_behind(&self, rename: &Rename<'_>, save: Request, coming: Coming) -> Option<Result<()>> {
+    /// `earlier` is the request of the last place up to the number `last`. `None` if nothing has moved.
+    async fn move_behind(&self, rename: &Rename<'_>, earlier: Request, last: u64) -> Option<Result<()>> {
         let Rename { old_path, new_path, .. } = rename;
         let guards = self.guards_for(rename, false)?;
-        // After a kill, only the old name's history would show that the save has applied.
-        if self.usage().forgets_soon || !self.remote.can_follow(old_path, new_path) {
-            return None;
-        }
-        let (token, _frozen) = {
+        let (source, _frozen) = {
             let mut state = self.state.lock();
-            let token = state.only_awaited_change(rename, coming)?;
-            (token, self.freeze(&mut state, vec![old_path.clone(), new_path.clone()]))
+            let source = state.source_behind(rename, last)?;
+            (source, self.freeze(&mut state, vec![old_path.clone(), new_path.clone()]))
         };
         let stamp = self.freshness.for_update();
+        let (version, content) = match source {
+            Source::Saved(stored) => (stored.number, stored.content),
+            Source::Coming(_, coming) => (coming.number, coming.content),
+        };
         let file = Renaming {
             from: old_path.clone(),
-            version: coming.number,
-            content: coming.content,
+            version,
+            content,
             kind: Kind::File,
             to: new_path.clone(),
             replaces: Some(self.version_to_replace(rename).await.ok()?),
         };
-        let moved = match self.remote.rename_provided(&[file], &guards, Some(save)).await {
-            Ok(numbers) => {
-                let saved = self.conclude_applied_save(token, coming).await;
-                saved.map(|()| Moved::from([(old_path.clone(), (coming.number, numbers[0]))]))
+        let numbers = match self.remote.rename_provided(&[file], &guards, Some(earlier)).await {
+            Ok(numbers) => numbers,
+            Err(unknown @ Error::Unavailable(_)) => {
+                return Some(self.conclude_rename(rename, false, stamp, Err(unknown)));
             }
-            Err(unknown @ Error::Unavailable(_)) => Err(unknown),
             Err(_) => return None,
         };
+        let saved = match source {
+            Source::Saved(_) => Ok(()),
+            Source::Coming(token, coming) => self.conclude_applied_save(token, coming).await,
+        };
+        let moved = saved.map(|()| Moved::from([(old_path.clone(), (version, numbers[0]))]));
         Some(self.conclude_rename(rename, false, stamp, moved))
     }
 
@@ -165,21 +185,27 @@ impl Volume {
 }
 
 impl State {
-    /// The file's change, if all that its rename must wait for has applied once this save of it has.
-    fn only_awaited_change(&self, rename: &Rename, coming: Coming) -> Option<Token> {
+    /// The version to move, if all that the rename must wait for has applied once the places up to `last` have.
+    fn source_behind(&self, rename: &Rename, last: u64) -> Option<Source> {
         let pending = &self.pending;
-        let token = self.tree.node(rename.inode).ok().filter(|node| node.is_named())?.token?;
-        let entry = pending.get(token)?;
-        let is_on_its_way =
-            entry.sending.is_some() && entry.failures == 0 && entry.change.revision == coming.revision;
-        let is_last = pending.order.within(entry.closes.last_number()?..).count() == 1;
+        let node = self.tree.node(rename.inode).ok()?;
         let is_in_the_way = |path: &str| {
             let mut changes = pending.saves().at(path).chain(pending.removals().at(path));
-            changes.any(|other| other != token) || !self.changes_below(&format!("{path}/")).is_empty()
+            changes.any(|other| Some(other) != node.token)
+                || !self.changes_below(&format!("{path}/")).is_empty()
         };
-        let waits_for_more = is_in_the_way(&rename.old_path)
-            || is_in_the_way(&rename.new_path)
-            || pending.saves().below("").any(|(path, _)| path.ends_with('/'));
-        Some(token).filter(|_| is_on_its_way && is_last && !waits_for_more)
+        let is_a_file = node.is_named() && node.attributes.kind == Kind::File;
+        if !is_a_file || is_in_the_way(&rename.old_path) || is_in_the_way(&rename.new_path) {
+            return None;
+        }
+        let Some(token) = node.token else { return node.stored.map(Source::Saved) };
+        let entry = pending.get(token).filter(|entry| entry.sending.is_some() && entry.failures == 0)?;
+        let place = pending.order.place(entry.closes.last_number().filter(|number| *number <= last)?)?;
+        match *place.progress.borrow() {
+            Progress::Sent { coming: Some(coming), .. } if coming.revision == entry.change.revision => {
+                Some(Source::Coming(token, coming))
+            }
+            _ => None,
+        }
     }
 }
