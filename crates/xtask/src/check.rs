@@ -95,6 +95,7 @@ fn test_alerts() -> Result<()> {
 
 fn install_python_tools() -> Result<()> {
     python::prepare("s3")?;
+    python::install_sdks()?;
     python::prepare("web")?;
     python::prepare("python")?;
     python_package::install_oldest_fsspec()?;

@@ -97,19 +97,10 @@ fn check_python(files: &[&Path], fix: bool) -> Result<()> {
 }
 
 fn check_javascript(files: &[&Path]) -> Result<()> {
-    system::require(&[system::NPM])?;
+    let settings = root().join(SETTINGS);
+    let tools = tools::install_packages("eslint-tools", &settings)?;
     // ESLint's settings import its packages, so they are copied to where those are installed.
-    let (settings, tools) = (root().join(SETTINGS), tools::folder("eslint-tools")?);
-    let (pins, installed) = (settings.join("package-lock.json"), tools.join("installed.json"));
-    fs::create_dir_all(&tools)?;
-    for name in ["eslint.config.mjs", "package.json", "package-lock.json"] {
-        fs::copy(settings.join(name), tools.join(name))?;
-    }
-    if fs::read(&installed).ok() != Some(fs::read(&pins)?) {
-        let install = ["ci", "--silent", "--ignore-scripts", "--no-audit", "--prefix"];
-        run(Command::new("npm").args(install).arg(tools.canonicalize()?))?;
-        fs::copy(pins, installed)?;
-    }
+    fs::copy(settings.join("eslint.config.mjs"), tools.join("eslint.config.mjs"))?;
     let mut eslint = Command::new(tools.join("node_modules/.bin/eslint"));
     run(eslint.args(["--max-warnings", "0", "--config"]).arg(tools.join("eslint.config.mjs")).args(files))
 }

@@ -124,7 +124,7 @@ fn perform(Arguments { built, task }: Arguments) -> anyhow::Result<()> {
         Task::Features => features::write(),
         Task::BugIndex => bug_index::write(),
         Task::Models => spec::check_models(),
-        Task::S3 { arguments } => build().and_then(|()| python::test("s3", &arguments)),
+        Task::S3 { arguments } => build().and_then(|()| python::test_s3(&arguments)),
         Task::Web { arguments } => {
             system::require(&[system::BROWSER])?;
             build()?;

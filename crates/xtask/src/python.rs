@@ -16,6 +16,18 @@ pub fn test(name: &str, arguments: &[String]) -> Result<()> {
     run(pytest(name, &format!("crates/{name}/tests"))?.args(arguments))
 }
 
+/// The same for S3, whose tests also run two SDKs.
+pub fn test_s3(arguments: &[String]) -> Result<()> {
+    run(pytest("s3", "crates/s3/tests")?.env("KEEL_SDK_TOOLS", install_sdks()?).args(arguments))
+}
+
+/// Returns the folder that has both.
+pub fn install_sdks() -> Result<PathBuf> {
+    let pins = Path::new("crates/s3/tests/sdks");
+    install("sdk", &pins.join("requirements.txt"))?;
+    tools::install_packages("sdk-tools", &root().join(pins))
+}
+
 /// Installs what [`test()`] needs, and returns the folder of its commands.
 pub fn prepare(name: &str) -> Result<PathBuf> {
     install(name, Path::new(&format!("crates/{name}/tests/requirements.txt")))

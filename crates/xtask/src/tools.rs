@@ -3,7 +3,8 @@
 use std::env;
 use std::ffi::OsString;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result};
 
@@ -42,4 +43,22 @@ pub fn empty_folder(folder: PathBuf) -> Result<PathBuf> {
     }
     fs::create_dir_all(&folder)?;
     Ok(folder)
+}
+
+/// Installs the npm packages that the folder `pins` locks, unless they are there from last time. Returns their folder.
+pub fn install_packages(name: &str, pins: &Path) -> Result<PathBuf> {
+    crate::system::require(&[crate::system::NPM])?;
+    let tools = folder(name)?;
+    let lock = pins.join("package-lock.json");
+    let installed = tools.join("installed.json");
+    fs::create_dir_all(&tools)?;
+    if fs::read(&installed).ok() != Some(fs::read(&lock)?) {
+        for name in ["package.json", "package-lock.json"] {
+            fs::copy(pins.join(name), tools.join(name))?;
+        }
+        let install = ["ci", "--silent", "--ignore-scripts", "--no-audit", "--prefix"];
+        run(Command::new("npm").args(install).arg(tools.canonicalize()?))?;
+        fs::copy(lock, installed)?;
+    }
+    Ok(tools)
 }
