@@ -39,5 +39,6 @@ Another's save makes a new inode, so a program that keeps a log or a database op
 ## What is left
 
 - A *take* that is held up for over a minute can bring back a lease that a rival has passed and ended meanwhile. The holder's renewal then succeeds. Its saves still name their versions, so no bytes are lost. A renewal that names the number of its take would end that.
+- The limit is the project's, so one writer or guest can use it up. Hers stay for a day after she is revoked.
 - An unlock waits for its last save's answer before it ends the lease. It could follow that save by X6.
 - The guard on a holder's save is not in the journal, so the next mount after a kill saves without it.

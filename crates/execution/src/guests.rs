@@ -26,7 +26,8 @@ impl Grants {
     fn let_ask(&self, guard: &Guard) -> bool {
         let is_hers = |grant: &Grant| match guard {
             Guard::Path(path, _) => grant.covers(path) || grant.is_below(path),
-            Guard::NothingBelow(folder) => grant.covers_all_of(folder),
+            Guard::NothingBelow(folder) | Guard::Unleased(folder) => grant.covers_all_of(folder),
+            Guard::Leased(path) => grant.covers(path),
         };
         self.0.iter().any(is_hers)
     }
@@ -68,6 +69,7 @@ impl Execution {
         Ok(match request.op.plain() {
             Op::Save { .. } | Op::Delete { .. } | Op::Call(_) => true,
             Op::BeginPublication | Op::Stage(_) | Op::AbandonPublication(_) => true,
+            Op::Lease(change) => grants.let_write(&change.path),
             Op::Move(moves) => moves.iter().all(|it| grants.let_write(&it.from) && grants.let_write(&it.to)),
             Op::DeleteFiles(files) => files.iter().all(|file| grants.let_write(&file.path)),
             Op::Publish(publish) => {

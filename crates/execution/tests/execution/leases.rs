@@ -166,3 +166,22 @@ fn a_lease_that_nobody_ends_is_dropped_after_a_day() {
     }
     assert_eq!(ring.tip.state.change().count_of_leases(file("").project), Ok(None));
 }
+
+#[test]
+fn a_guest_has_leases_only_where_she_may_write() {
+    let mut ring = Ring::with_project();
+    for (folder, right) in [("a/hers/", Right::Write), ("drop/", Right::Add), ("read/", Right::Read)] {
+        let grant = grant::GrantChange {
+            who: public(GUEST),
+            folder: folder.into(),
+            right: Some(right),
+            until: None,
+            link: None,
+        };
+        assert_eq!(ring.run(OWNER, file(""), Op::Grant(grant.into())), DONE);
+    }
+    for (path, outcome) in [("a/hers/f", DONE), ("a/hers/d/", DONE), ("drop/f", DENIED), ("read/f", DENIED)] {
+        assert_eq!(ring.run(GUEST, file(path), change(1, Take, Exclusive, path)), outcome, "{path}");
+    }
+    assert_eq!(ring.run(GUEST, file("a/hers/f"), change(1, Take, Exclusive, "a/")), DENIED);
+}

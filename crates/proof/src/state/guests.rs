@@ -39,7 +39,7 @@ impl Guest {
             Query::Ledger(_) | Query::Timeline(_) => true,
             Query::Account(_) => self.may_save(),
             Query::GrantsOf(_, whose) => *whose == self.key,
-            Query::Latest(key) if self.since(&key.path).is_some() => true,
+            Query::Latest(key) | Query::Leases(key) if self.since(&key.path).is_some() => true,
             Query::History { key, .. } if self.since(&key.path) == Some(Time(0)) => true,
             // A path is resolved from the top, since any of its folders could be a link.
             Query::Latest(key) | Query::History { key, before: None, .. } => {
