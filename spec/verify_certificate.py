@@ -88,13 +88,16 @@ class Reader:
     def read_extended(self, name: str, kind: str, added: str) -> dict[str, object]:
         """Reads an optional field, and the numbers that a later format added after it."""
         flags = self.read("u8")
-        require(flags <= 3, "an option has fields of an unknown format")
+        require(flags <= (7 if added.endswith("+Tail") else 3), "an option has fields of an unknown format")
+        added = added.removesuffix("+Tail")
         value = self.read(kind) if flags & 1 else None
         numbers: dict[str, object] = {field: 0 for field, _ in TYPES[added][1]}
         for field, size in TYPES[added][1] if flags & 2 else []:
             numbers |= self.read_extended(field, *size.split("?+")) if "?+" in size else {field: self.read(size)}
         require(any(numbers.values()) == bool(flags & 2), "an option's added fields are empty")
-        return {name: value, **numbers}
+        tail = self.take(self.read("u8")) if flags & 4 else b""
+        require(bool(tail) == bool(flags & 4), "a tail is empty")
+        return {name: value, f"{name}_tail": tail, **numbers}
 
 
 def decode(kind, data):
@@ -209,7 +212,7 @@ def check_fact(catalog, fact):
 def record_in(version):
     labels = {label.name: label.value for label in version.metadata}
     require(b"record" in labels, "a file of the catalog has no record")
-    return decode("Record", labels[b"record"])
+    return Reader(labels[b"record"]).read("Record")
 
 
 def check_answer(start, epoch_changes, certificate, has_orders=True):
@@ -307,7 +310,7 @@ def look_up(answer, project, path, number=None):
     def version(key: bytes, *parts: int) -> SimpleNamespace:
         found = next(filter(None, (get(answer, (project, path), part, key) for part in parts)), None)
         require(found, "the state has no such version")
-        return decode("Version", found)
+        return Reader(found).read("Version")
 
     latest = version(path, FILES, DELETED)
     if number in (None, latest.number):
@@ -355,7 +358,16 @@ def check_epoch_change(present, epoch_change, has_orders):
         require(first.cluster == present.cluster and (first.range == present.range or takes_back), "an epoch changes its ring's range")
     is_next = first.epoch == present.epoch + 1 or first.era > present.era
     require(first.ring == present.ring and is_next, "a successor is not the next epoch")
-    require(present.ruleset <= first.ruleset <= 3, "a ring goes back to earlier rules, or on to unknown ones")
+    is_handover = epoch_change.variant == "Handover"
+    least = present.ruleset if is_handover else min(present.ruleset, max(last.ruleset, 3))
+    require(least <= first.ruleset <= 4, "a ring goes back to earlier rules, or on to unknown ones")
+    require(first.ruleset > 3 or not first.recovered_from_tail, "a committee has fields that its rules do not")
+    if is_handover and has_orders:
+        command = epoch_change.order and not epoch_change.order.decision and epoch_change.order.order.command
+        if command and command.variant == "RaiseLevel":
+            require(command.level == first.ruleset == present.ruleset + 1, "no order raises a handover's level")
+        else:
+            require(first.ruleset <= max(present.ruleset, 3), "no order raises a handover's level")
     require(first.ruleset or not first.era, "the first rules have no eras")
     begins_an_era = epoch_change.variant != "Handover" and first.recovered_from is not None and first.ruleset
     require(first.era > present.era if begins_an_era else first.era == present.era, "only a recovery begins an era, and it must")
@@ -391,7 +403,7 @@ def check_what_changes(present: SimpleNamespace, first: SimpleNamespace, order: 
             catalog = check_decision(present, order)
             require(catalog.epoch > anchor[0], "an anchor moves back")
             anchor = catalog.epoch, anchor_digest(order, catalog)
-        else:
+        elif command.variant != "RaiseLevel":
             check_rotations(present, order.founding_summary.administrators, [*order.rotations, order.order])
             appointment = order_digest(order.order)
     require(has_its_seats, "no order gives a handover's members their seats")
@@ -426,6 +438,7 @@ def check_halves(present, lower, upper):
     for half in (lower, upper):
         found = (half.cluster, half.epoch, half.first_view, half.recovered_from, half.appointment, half.members)
         require(found == expected, "a split changes more than the range")
+        require(half.recovered_from_tail == present.recovered_from_tail, "a split changes more than the range")
         require((half.ruleset, half.era) == (present.ruleset, present.era), "a split changes more than the range")
         require(half.seated == (present.recovered_from or present.seated), "a split changes more than the range")
 

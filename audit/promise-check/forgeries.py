@@ -515,7 +515,7 @@ def other_version():
     (ann,) = users(w, "bergen", "ann")
     ring, ours, version = project(ann, "p"), id_of(ann), stranger.VERSION
     pair = lambda server, dialer: b"\0\0" + server.to_bytes(2, "little") + dialer.to_bytes(2, "little")
-    for stranger.VERSION in (version, version) if DOCTORED else (version - 1, version + 1):
+    for stranger.VERSION in (version, version) if DOCTORED else (version - 1, version + 2):
         for who in ({}, dict(key=key_in(w.servers[1].folder / "identity.key"), server_id=w.servers[1].id)):
             expect("P92", Connection((w.servers[0].ip, 7400), ours, **who).receive() == pair(version, stranger.VERSION), f"a server refuses a {'server' if who else 'client'} of version {stranger.VERSION}, and names both")
     refuse = lambda connection: (DOCTORED or connection.send(frame(pair(version + 1, version))), time.sleep(0.2))

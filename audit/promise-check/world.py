@@ -79,6 +79,7 @@ class Host:
 
 class Server(Host):
     damaged = False
+    variables: dict[str, str] = {}  # For its next start.
     tapped = False  # From its next start, it writes every message that it gets to the file `received`.
 
     def __init__(self, world, name, site, primary):
@@ -109,15 +110,15 @@ class Server(Host):
             self.wanted = True
             if self.process and self.process.poll() is None:
                 return
-            world = self.world
+            world, env = self.world, {**os.environ, **self.variables}
             with open(self.log, "a") as log:
                 log.write(f"==== start {now():.3f}\n")
                 log.flush()
                 if not world.wan and not self.attacks:
-                    self.process = world.spawn([*self.enter, "keel", "serve", self.folder], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                    self.process = world.spawn([*self.enter, "keel", "serve", self.folder], stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env)
                     return
                 # The same server, with the lab's delays between sites and its adversary hooked in.
-                self.process = world.spawn([*self.enter, "keel-lab", "serve", self.name], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=log)
+                self.process = world.spawn([*self.enter, "keel-lab", "serve", self.name], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=log, env=env)
             delays = [{"secs": 0, "nanos": int(trip(self.site, site) * 500_000 * world.wan)} for site in world.sites]
             reach = dict(server=self.id, site=world.sites.index(self.site), delays=delays, cut_offs=[], links=dict(table={}, degradations=[]), limited_primaries=0)
             attacks = [dict(index=i, kind=kind, at=int((t0 - world.t0) * 1e6), until=int((t1 - world.t0) * 1e6), servers=[self.id], site=None, delay_ms=None) for i, (kind, t0, t1) in enumerate(self.attacks)]
@@ -316,10 +317,10 @@ class World:
     def note(self, op, **about):
         return self.record.add({"op": op, "t0": now(), "t1": now(), **about})
 
-    def keel(self, profile, *words, site=None, content=b"", limit=240, must=False, cwd=None):
+    def keel(self, profile, *words, site=None, content=b"", limit=240, must=False, cwd=None, variables=None):
         """Gives the exit code, which is None if we killed it at `limit`, the output and the errors."""
         enter = self.desks[site].enter if site else self.desks[self.sites[0]].shim
-        process = subprocess.Popen([*enter, "keel", "--json", *map(str, words)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env={**os.environ, "KEEL_HOME": str(profile)}, cwd=cwd)
+        process = subprocess.Popen([*enter, "keel", "--json", *map(str, words)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env={**os.environ, **(variables or {}), "KEEL_HOME": str(profile)}, cwd=cwd)
         try:
             out, err = process.communicate(content, limit)
             code = process.returncode

@@ -93,6 +93,10 @@ pub enum Error {
     Unsplittable { ring: RingId, why: &'static str },
     #[error("ring {ring}: gave up waiting for {what}; it is safe to run this command again")]
     Stuck { ring: RingId, what: String },
+    #[error(
+        "these rings are not at level {level} yet: {rings}; see `keel status`, and run this command again once they save"
+    )]
+    BelowLevel { level: keel_proof::Ruleset, rings: String },
 }
 
 impl Error {
@@ -112,6 +116,7 @@ impl Error {
             | Self::OtherAdministrators(_) => Class::Conflict,
             Self::NoJoiner { .. }
             | Self::NoQuorum(_)
+            | Self::BelowLevel { .. }
             | Self::Unaccounted { .. }
             | Self::LostRotation
             | Self::RivalCatalog(_)

@@ -210,6 +210,7 @@ impl Grounds {
             | Command::MoveAnchor(_)
             | Command::FoundingPolicy { .. }
             | Command::ConfirmPlainProjects { .. }
+            | Command::RaiseLevel(_)
             | Command::SetCap(_) => Ok(()),
         }
     }
@@ -359,6 +360,10 @@ impl Check<'_> {
                 format!("that ring {ring} was handing over to these members")
             });
         }
+        let level = ended.ruleset.max(keel_proof::Ruleset::FIRST_LEVEL);
+        proven(next.ruleset <= level && next.tail == ended.tail, || {
+            format!("that ring {ring} is at this level")
+        })?;
         proven(next.anchor == ended.anchor, || format!("that ring {ring} has this anchor"))?;
         let mut new = next.members.iter().filter(|member| !ended.members.contains(member));
         new.try_for_each(|member| self.voting_key(ring, member))

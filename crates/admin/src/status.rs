@@ -38,6 +38,7 @@ type AllHoldings = BTreeMap<ServerId, (Holdings, Duration)>;
 #[derive(Serialize)]
 pub struct Status {
     pub cluster: String,
+    pub level: u32,
     pub verdict: Severity,
     pub rings: Vec<Ring>,
     pub servers: Vec<Machine>,
@@ -91,6 +92,7 @@ pub struct Machine {
 pub struct MachineClaims {
     /// The version of Keel that the server runs, cut short and reduced to letters, digits and `.+-`.
     pub version: Option<String>,
+    pub level: Option<u32>,
     pub disk_free_bytes: Option<u64>,
     pub disk_used_percent: Option<u64>,
 }
@@ -127,6 +129,7 @@ impl Status {
         for text in mixed_versions(&servers) {
             judge.find(Severity::Fine, false, None, text);
         }
+        judge.levels(&servers);
         let rings = survey
             .rings
             .values()
@@ -135,7 +138,8 @@ impl Status {
         let mut findings = judge.findings;
         findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
         let verdict = findings.first().map_or(Severity::Fine, |finding| finding.severity);
-        Self { cluster: directory.founding.name.clone(), verdict, rings, servers, findings }
+        let level = directory.level().0;
+        Self { cluster: directory.founding.name.clone(), level, verdict, rings, servers, findings }
     }
 
     /// Adds the rings that lack a change which another ring has decided.
@@ -338,6 +342,26 @@ impl Judge<'_> {
         add_finding(&mut self.findings, severity, verified, ring, text);
     }
 
+    /// Reports an upgrade that is under way.
+    fn levels(&mut self, servers: &[Machine]) {
+        let level = self.operator.directory().level();
+        let ahead = servers.iter().filter(|server| server.claimed.level > Some(level.0)).count();
+        if ahead > 0 {
+            let text = format!(
+                "the cluster is at level {level}, and {ahead} of {} servers know the next; see `keel admin upgrade check`",
+                servers.len()
+            );
+            self.find(Severity::Fine, false, None, text);
+        }
+        for ring in self.survey.rings.values().filter(|ring| ring.has_quorum()).map(RingSurvey::committee) {
+            if ring.ruleset < level {
+                let text =
+                    format!("not at level {level} yet; if that lasts, run `keel admin upgrade finish`");
+                self.find(Severity::Degraded, true, Some(ring.ring), text);
+            }
+        }
+    }
+
     fn server(&mut self, server: &Server) -> Machine {
         let (name, held) = (&server.name, self.holdings.get(&server.id).map(|(held, _)| held));
         if held.is_none() {
@@ -382,6 +406,7 @@ impl Judge<'_> {
             answers: held.is_some(),
             claimed: MachineClaims {
                 version: held.map(|held| harmless_version(&held.release)),
+                level: held.map(|held| held.level.0),
                 disk_free_bytes: space.map(|space| space.free),
                 disk_used_percent,
             },
@@ -602,7 +627,8 @@ mod tests {
         let servers =
             Vec::from_iter(["a", "b", "c", "d"].into_iter().zip(versions).map(|(name, version)| {
                 let version = version.map(String::from);
-                let claimed = MachineClaims { version, disk_free_bytes: None, disk_used_percent: None };
+                let claimed =
+                    MachineClaims { version, level: None, disk_free_bytes: None, disk_used_percent: None };
                 Machine {
                     name: name.into(),
                     site: name.into(),

@@ -3,16 +3,16 @@
 use std::sync::LazyLock;
 
 use keel_client::Profile;
-use keel_proof::{Document, Ruleset, SaveProof};
+use keel_proof::{Document, SaveProof};
 
 /// One line, whose first word is the release.
 pub static VERSION: LazyLock<String> = LazyLock::new(|| {
     format!(
-        "{} (commit {}; ruleset {}, messages {}, data folder {}, profile {}, certificate {})",
+        "{} (commit {}; level {}, messages {}, data folder {}, profile {}, certificate {})",
         keel_wire::RELEASE,
         env!("KEEL_COMMIT"),
-        Ruleset::NEWEST,
-        keel_wire::VERSION,
+        keel_net::build_level(),
+        keel_wire::version_at(keel_net::build_level()),
         keel_server::FOLDER_FORMAT,
         Profile::FORMAT,
         SaveProof::FORMAT,

@@ -275,6 +275,7 @@ impl Error {
                 | Refusal::Unconfirmed
                 | Refusal::Quota
                 | Refusal::LinkFull
+                | Refusal::Later(_)
                 | Refusal::TooManyVersions,
             ) => Class::Denied,
             Self::Unverified(_) | Self::Rewound { .. } | Self::Miscited(_) | Self::BytesLost(_) => {

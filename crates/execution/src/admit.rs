@@ -9,6 +9,7 @@ impl Rules {
     /// Checks an entry's signature, shape, size, key range, expiry and receipts.
     pub fn admit(&self, entry: &Entry, time: Time) -> Result<RequestKey, Invalid> {
         self.check_bounds(entry, time)?;
+        self.check_level(&entry.signed.request.op)?;
         let key = self.verifier.request(self.committee.cluster, &entry.signed)?;
         self.check_receipts(entry, time)?;
         Ok(key.into_inner())
@@ -25,7 +26,7 @@ impl Rules {
         let request = &entry.signed.request;
         if !self.committee.range.contains(&request.key) {
             Err(Invalid::Range)
-        } else if !request.op.rulesets().contains(&self.committee.ruleset) {
+        } else if !request.op.is_valid_under(self.committee.ruleset) {
             Err(Invalid::Malformed("the ring's present rules have no such operation"))
         } else if request.expires < time {
             // Rule X1: the request's outcome may have been dropped by now, so the request could apply twice.

@@ -74,10 +74,14 @@ fn put(
 }
 
 impl Execution {
-    /// A plain save in the catalog is allowed only to create the record of a project that the enrolled author owns.
+    /// A plain save in the catalog is allowed only to create the record of a project that the enrolled author owns,
+    /// or to take a turn.
     pub(crate) fn authorize_in_catalog(&self, request: &Request) -> Step {
         let Request { author, key, op, .. } = request;
         let person = self.person_behind(request)?;
+        if *key == keel_proof::catalog::turn_key() {
+            return self.authorize_turn(request);
+        }
         let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == project.id.knows_as(person, *author) && project.restored.is_none());
         let Op::Save { condition, content, metadata } = op else { return Err(Refusal::Denied.into()) };
         let record = Record::from_metadata(metadata).filter(own).ok_or(Refusal::Denied)?;
@@ -331,7 +335,7 @@ impl Execution {
             Record::Policy(policy) => policy.limits.check().is_ok() && policy.catalog.ring == RingId::CATALOG,
             // Only the catalog's own execution writes these.
             Record::PolicyOrder(_) | Record::Decision(_) | Record::Reconciled(_) => false,
-            Record::Device(_) | Record::Devices(_) => false,
+            Record::Device(_) | Record::Devices(_) | Record::Turn(_) => false,
             Record::Announcement(_) | Record::Rotation { .. } | Record::Removal(_) => false,
             // A ring's founding committee is the root of its epoch chain, so it is never replaced.
             Record::Ring(plan) => self.is_sound(plan) && !self.has_ring(plan.ring)?,
@@ -398,6 +402,7 @@ impl Execution {
         // A project's id contains its ring's number, so the number must be small enough to fit.
         committee.range.end.project.born_in() > plan.ring
             && committee.check_shape().is_ok()
+            && plan.ruleset <= self.rules.committee.ruleset.max(Ruleset::FIRST_LEVEL)
             && !plan.members.iter().any(|member| member.identity.is_weak())
     }
 

@@ -246,6 +246,7 @@ impl Execution {
         self.outcomes.push((key, outcome));
         if is_file_update(&request.op) && outcome.is_applied() {
             self.updates += 1;
+            self.add_made_up_field(&request.key)?;
             self.sample_update(self.parent.updates.wrapping_add(self.updates), &request.key)?;
         }
         self.weight += weight_in_a_batch(entry);
@@ -266,6 +267,7 @@ impl Execution {
     pub(crate) fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {
         self.request = Some(id);
         require(!self.rules.postpones(&request.op), Refusal::Provisional)?;
+        self.check_made_up_rule(request)?;
         if let Op::After(after) = request.op.unprovided() {
             // Rule X6.
             require(self.state.outcome(&after.earlier)?.is_some_and(Outcome::is_applied), Refusal::Early)?;
@@ -361,6 +363,8 @@ impl Execution {
             Op::SetMember(membership) => self.set_member(id, request, *membership)?,
             Op::Rekey { epoch, voting } => self.rekey(request, *epoch, voting)?,
             Op::RaiseRules { epoch, ruleset } => self.raise_rules(request, *epoch, *ruleset)?,
+            Op::RaiseLevel(proven_order) => self.raise_level(proven_order)?,
+            Op::MadeUp => self.made_up(id, request)?,
             Op::NextKeys(keys) => self.note_next_keys(request, keys)?,
             Op::Appoint(rotations) => self.appoint(id, request, rotations)?,
             Op::Join { proven_order, epoch, voting } => self.join(request, proven_order, *epoch, voting)?,
@@ -434,6 +438,7 @@ impl Execution {
     pub(crate) fn finish(mut self, batch: &Batch) -> Result<Executed, MissingNode> {
         let (parent, batch) = (self.parent.hash(), batch.hash());
         let term = self.enter_term(parent, batch)?;
+        let tail = self.add_made_up_tails();
         let (state, committee) = (self.state.finish()?, &self.rules.committee);
         let header = Header {
             cluster: committee.cluster,
@@ -450,6 +455,7 @@ impl Execution {
             era: committee.era,
             term,
             updates: self.parent.updates.saturating_add(self.updates),
+            tail,
         };
         Ok(Executed {
             header,

@@ -37,6 +37,7 @@ mod import;
 mod invitations;
 mod join;
 mod leases;
+mod made_up;
 mod moves;
 mod overlaps;
 mod pins;
@@ -60,6 +61,7 @@ mod split;
 mod sweep;
 mod takeover;
 mod terms;
+mod turns;
 mod upgrade;
 mod uploads;
 mod vouching;
@@ -154,6 +156,7 @@ impl Rules {
             era: Era(0),
             term: Term(0),
             updates: 0,
+            tail: Default::default(),
         };
         Executed::at(header, state)
     }
@@ -235,6 +238,9 @@ impl Rules {
     }
 
     fn apply_all(&self, execution: &mut Execution, block: &Block, admit: Admit) -> Result<(), Error> {
+        if self.committee.ruleset > self.verifier.level() {
+            return Err(Invalid::Ruleset(self.committee.ruleset).into());
+        }
         for entry in &block.batch.entries {
             execution.apply(admit(self, entry, block.header.time)?, entry)?;
         }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use keel_machine::TcpFeedback;
 use keel_proof::{ClusterId, Hash, PublicKey, Role, SecretKey, Server, SiteId};
-use keel_wire::{Lane, VERSION};
+use keel_wire::{Lane, version_at};
 
 use crate::frame::HEADER_BYTES;
 use crate::hello::Hello;
@@ -88,7 +88,8 @@ impl Endpoint {
     /// `on_event` runs on the link's task, and nothing more is read until it returns.
     pub fn link(&self, to: &Server, lane: Lane, on_event: impl FnMut(LinkEvent) + Send + 'static) -> Dialled {
         let Self { cluster, dialer, is_stamping: is_stamped, .. } = *self;
-        let hello = Hello { version: VERSION, cluster, lane, stripe: 0, dialer, is_stamped };
+        let version = version_at(crate::build_level());
+        let hello = Hello { version, cluster, lane, stripe: 0, dialer, is_stamped };
         Dialled::spawn(self, to, hello, on_event)
     }
 

@@ -8,9 +8,10 @@ use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{ClusterId, Directory, PublicKey, ServerId, SiteId};
-use keel_wire::{Lane, VERSION};
+use keel_wire::{Lane, version_at};
 
 use crate::deframer::{Deframer, Front};
+use crate::level::{build_level, versions_taken};
 use crate::{Frame, LinkError, frame};
 
 /// The size limit of both frames.
@@ -71,9 +72,14 @@ impl Hello {
         takes_stamps: bool,
     ) -> Result<Self, Refusal> {
         let version = u16::from_le_bytes(*body.first_chunk().ok_or(Refusal::Malformed)?);
-        if version != VERSION {
-            return Err(Refusal::Version { server: VERSION, dialer: version });
-        }
+        let check_version = |is_server| {
+            if versions_taken(build_level(), directory.level(), is_server).contains(&version) {
+                Ok(())
+            } else {
+                Err(Refusal::Version { server: version_at(build_level()), dialer: version })
+            }
+        };
+        check_version(false)?;
         let mut hello = Self::deserialize(&mut body).map_err(|_| Refusal::Malformed)?;
         hello.is_stamped = takes_stamps && body == STAMPED;
         if !body.is_empty() && !hello.is_stamped {
@@ -82,6 +88,7 @@ impl Hello {
         if hello.cluster != directory.cluster {
             return Err(Refusal::Cluster(directory.cluster));
         }
+        check_version(hello.dialer.server.is_some())?;
         match hello.dialer.server {
             Some(id) if directory.servers.get(&id).is_none_or(|server| server.identity != *key) => {
                 Err(Refusal::Stranger(id))
@@ -118,7 +125,7 @@ pub(crate) fn take_welcome(
 mod tests {
     use super::*;
 
-    /// If these bytes change, raise `VERSION`. The encoding of the first refusal must never change.
+    /// Builds of two levels greet each other, so these bytes never change.
     #[test]
     fn the_bytes_of_both_greetings() {
         use keel_proof::{Hash, encode};

@@ -113,6 +113,15 @@ impl Network {
         self.clients.limit(most, reply_bytes);
     }
 
+    /// Whether this client's build is of an earlier level than ours.
+    pub fn is_behind(&self, link: keel_machine::Link) -> bool {
+        self.clients.is_behind(link)
+    }
+
+    pub fn directory(&self) -> Arc<Directory> {
+        Arc::clone(&self.directory.read())
+    }
+
     pub fn clients(&self) -> usize {
         self.clients.count()
     }

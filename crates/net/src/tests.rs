@@ -168,7 +168,7 @@ async fn a_dialer_is_told_what_is_wrong() {
     let (sender, events) = unbounded_channel();
     let dialer = Dialer { site: SiteId(0), server: None };
     let hello = Hello {
-        version: VERSION + 1,
+        version: VERSION + 2,
         cluster: cluster.directory.cluster,
         lane: Lane::Votes,
         stripe: 0,
@@ -177,7 +177,7 @@ async fn a_dialer_is_told_what_is_wrong() {
     };
     let link = Dialled::spawn(&ours, cluster.server(0), hello, move |event| drop(sender.send(event)));
     let refused = Caller { link, events }.ask(1).await;
-    assert_eq!(refused, Err(Refusal::Version { server: VERSION, dialer: VERSION + 1 }.into()));
+    assert_eq!(refused, Err(Refusal::Version { server: VERSION, dialer: VERSION + 2 }.into()));
 
     network.limit_clients(0, 0);
     assert_eq!(cluster.client().ask(1).await, Err(Refusal::Full.into()));

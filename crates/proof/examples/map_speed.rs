@@ -115,6 +115,7 @@ impl Ring {
             era: Default::default(),
             ruleset: keel_proof::Ruleset::NEWEST,
             term: Default::default(),
+            tail: Default::default(),
         };
         let statement = ring.statement(Claim::Vote(Phase::Commit, header.vote_target(View(0))));
         let votes = (0..3).map(|n| (member(n).server, BatchSignature::alone(&key(n), &statement))).collect();

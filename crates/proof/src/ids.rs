@@ -79,7 +79,7 @@ id!(
 
 id!(
     /// The number of the rules by which an epoch's blocks are executed and encoded. Only an epoch change raises it, so
-    /// a block replays by the rules under which it was made (rule E5).
+    /// a block replays by the rules under which it was made (rule E5). The catalog's is the cluster's *level*.
     Ruleset(u32)
 );
 id!(
@@ -133,8 +133,16 @@ impl Ruleset {
     pub const THIRD: Self = Self(2);
     /// The rules after those, which the same page lists too.
     pub const FOURTH: Self = Self(3);
-    /// The latest rules that this build knows. New rings begin under them.
+    /// The latest rules that this build knows, and so its level. A new cluster begins there.
     pub const NEWEST: Self = Self::FOURTH;
+    /// The lowest level of a cluster. A ring under earlier rules goes on to these with no order (rule E5).
+    pub const FIRST_LEVEL: Self = Self::FOURTH;
+    /// The level after this build's, with which tests rehearse an upgrade. No release runs at it.
+    pub const MADE_UP: Self = Self::NEWEST.next();
+
+    pub const fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
 }
 
 impl RingId {

@@ -50,6 +50,7 @@ pub use crypto::hash::{Hash, encode};
 pub use crypto::keys::{PublicKey, SecretKey, Signature};
 pub use crypto::possession::OfferedKey;
 pub use crypto::work::Work;
+pub use extension::Tail;
 pub use files::attested::Attested;
 pub use files::deletion::Deletion;
 pub use files::ledger::{Cap, Ledger, Setting, Settings};

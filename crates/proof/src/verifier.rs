@@ -59,7 +59,7 @@ pub enum Invalid {
     Content,
     #[error("it has expired; check this machine's clock")]
     Expired,
-    #[error("it follows ruleset {0}, which this version of Keel does not know; upgrade Keel")]
+    #[error("it is at level {0}, which this version of Keel does not know; upgrade Keel")]
     Ruleset(Ruleset),
     #[error("it is malformed: {0}")]
     Malformed(&'static str),
@@ -81,6 +81,7 @@ pub struct Verifier {
     good: Arc<Cache<Hash, ()>>,
     keys: Arc<Cache<PublicKey, ParsedKey>>,
     points: Arc<Cache<PublicKey, EdwardsPoint>>,
+    level: Ruleset,
 }
 
 impl Default for Verifier {
@@ -102,7 +103,22 @@ impl Verifier {
             .build()
             .expect("both capacities are given");
         let good = Cache::with_options(options, Default::default(), Default::default(), Default::default());
-        Self { good: Arc::new(good), keys: Arc::new(Cache::new(KEYS)), points: Arc::new(Cache::new(POINTS)) }
+        Self {
+            good: Arc::new(good),
+            keys: Arc::new(Cache::new(KEYS)),
+            points: Arc::new(Cache::new(POINTS)),
+            level: Ruleset::NEWEST,
+        }
+    }
+
+    /// This verifier, for a build of this level. The simulator has servers of two levels in one process.
+    pub fn at_level(self, level: Ruleset) -> Self {
+        Self { level, ..self }
+    }
+
+    /// The latest rules by which this verifier's server can execute blocks.
+    pub fn level(&self) -> Ruleset {
+        self.level
     }
 
     pub fn signature(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> Result<(), Invalid> {

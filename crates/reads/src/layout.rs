@@ -85,7 +85,9 @@ impl Layout {
             return Ok(None);
         }
         let records = catalog.state.layout()?;
-        let is_news = records != self.records || (header.epoch != self.epoch && !records.is_empty());
+        let is_news = records != self.records
+            || header.ruleset > directory.level()
+            || (header.epoch != self.epoch && !records.is_empty());
         let prove =
             || ProvenLayout::from_state(catalog.epoch_chain.clone(), &catalog.certificate, &catalog.state);
         let layout = is_news.then(prove).transpose()?;

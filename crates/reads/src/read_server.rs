@@ -342,6 +342,8 @@ impl ReadServer {
             rings,
             primaries: self.topology.context.directory.primaries().map(|server| server.id).collect(),
             release: keel_wire::RELEASE.into(),
+            level: self.topology.context.verifier.level(),
+            old_clients: Vec::new(),
         })
     }
 

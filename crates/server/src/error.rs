@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use keel_proof::{PublicKey, RingId};
+use keel_proof::{PublicKey, RingId, Ruleset};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -35,6 +35,11 @@ pub enum Error {
     UnknownRing(RingId),
     #[error("{} holds the data of cluster {theirs}, and not of {ours}; name its founding.keel with --cluster", .folder.display())]
     OtherCluster { folder: PathBuf, theirs: String, ours: String },
+    #[error(
+        "the cluster is at level {cluster}, and this version of Keel only at {build}; install the release that the other \
+         servers run, and start this one again. Its folder is as it should be"
+    )]
+    Behind { cluster: Ruleset, build: Ruleset },
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
     #[error(transparent)]

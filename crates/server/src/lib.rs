@@ -16,6 +16,7 @@ mod folder;
 mod governor;
 mod heap;
 mod intake;
+mod levels;
 mod main_loop;
 mod memory;
 mod metrics;

@@ -19,6 +19,7 @@ use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::governor::Governor;
 use crate::intake::Intake;
+use crate::levels::Levels;
 use crate::memory::Shares;
 use crate::monitor::Monitor;
 use crate::parts::Parts;
@@ -67,6 +68,10 @@ impl Server {
             (folder.config()?, folder.identity()?, Arc::new(folder.directory()?));
         let me = directory.servers.values().find(|server| server.identity == identity.public());
         let me = me.ok_or(Error::NotListed(identity.public()))?.clone();
+        let build = keel_net::build_level();
+        if directory.level() > build {
+            return Err(Error::Behind { cluster: directory.level(), build });
+        }
         let kept = folder.kept_orders()?;
         let mut memory = config.memory(me.role);
         fit_the_process(&memory);
@@ -86,7 +91,7 @@ impl Server {
         network.limit_clients(memory.clients.min(descriptors.clients()), memory.replies);
         let sockets = network.take_sockets().map_err(Error::Thread)?;
 
-        let verifier = Verifier::default();
+        let verifier = Verifier::default().at_level(build);
         let parts = Arc::new(Parts::new(parts(me.role), memory.queue, Arc::clone(sockets.bell())));
         let report = completions(Arc::clone(&parts), stop.clone());
         let (store, recovered) =
@@ -150,6 +155,7 @@ impl Server {
             metrics,
             observe: hooks.observe,
             monitor,
+            levels: Levels::new(build, stop.clone()),
             stepped_down: Arc::default(),
             balancing: Balancing::new(context.identity.clone(), me.site, Arc::clone(&context.directory)),
             propagation: Propagation::new(context.identity.clone(), me.site, Arc::clone(&context.directory)),

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::admission::Admission;
+use keel_machine::admission::{Account, Admission};
 use keel_machine::{Action, Event, Input, Notice, Part, Peer, RareEvent};
 use keel_net::{Frame, Network};
 use keel_proof::{Block, Directory, Invalid, Order, RingId, ServerId};
 use keel_store::Store;
 use keel_wire::consensus::ToConsensus;
+use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
@@ -16,6 +17,7 @@ use tokio::sync::{Notify, mpsc};
 use crate::balancing::Balancing;
 use crate::checks::Checks;
 use crate::clock::Clock;
+use crate::levels::Levels;
 use crate::monitor::MONITOR;
 use crate::parts::Parts;
 use crate::propagation::Propagation;
@@ -41,6 +43,7 @@ pub(crate) struct World {
     pub metrics: Arc<Metrics>,
     pub observe: Option<Observe>,
     pub monitor: mpsc::UnboundedSender<Message>,
+    pub levels: Levels,
     pub stepped_down: Arc<Notify>,
     pub balancing: Balancing,
     pub propagation: Arc<Propagation>,
@@ -57,6 +60,12 @@ impl World {
         self.metrics.on_action(part, &action);
         match action {
             Action::Send(MONITOR, message) => drop(self.monitor.send(message)),
+            Action::Send(to, Message::Reply(tag, Reply::Holdings(mut holdings))) => {
+                if self.is_administrator(to) {
+                    holdings.old_clients = self.levels.old_clients(self.clock.instant());
+                }
+                self.send([to], &Message::Reply(tag, Reply::Holdings(holdings)))
+            }
             Action::Send(to, message) => self.send([to], &message),
             Action::Broadcast(to, message) => self.send(to.into_iter().map(Peer::Server), &message),
             Action::Tell(to, event) => {
@@ -64,6 +73,9 @@ impl World {
                     self.keep(Arc::clone(directory));
                     self.network.set_directory(Arc::clone(directory));
                     self.balancing.set_directory(Arc::clone(directory));
+                }
+                if let Event::Certified { snapshot, .. } = &event {
+                    self.levels.require(snapshot.epoch_chain.committee().ruleset);
                 }
                 if to == Part::Chunks {
                     self.propagation.observe(&event);
@@ -82,9 +94,13 @@ impl World {
             Action::Compute(job) => self.workers.run(part, job),
             Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),
             Action::Notice(Notice::Catalog { epoch_chain, end_of_news }) => {
+                self.levels.require(epoch_chain.committee().ruleset);
                 self.propagation.set_catalog(epoch_chain, end_of_news)
             }
             Action::Notice(Notice::Kept(order)) => self.keep_order(order),
+            Action::Notice(Notice::Recognised { link, user }) if self.network.is_behind(link) => {
+                self.levels.note_old_client(self.clock.instant(), user.key)
+            }
             Action::Notice(Notice::Recognised { .. } | Notice::Revoked(_)) => {}
             Action::Notice(notice) => {
                 if matches!(notice, Notice::FirstVote(RingId::CATALOG, _)) {
@@ -107,12 +123,20 @@ impl World {
         }
     }
 
+    fn is_administrator(&self, peer: Peer) -> bool {
+        let account = self.admission.lock().account(self.clock.instant(), peer);
+        matches!(account, Account::User(user) if self.network.directory().administrators.keys.contains(&user.key))
+    }
+
     /// No machine waits for this, since the disk may hang. ⚠ It precedes any vote in a new ring, which a start could
     /// not replay without it.
     fn keep(&self, directory: Arc<Directory>) {
         self.write_to_folder(move |folder| {
             if let Err(error) = folder.keep(&directory.directory_file()) {
                 tracing::error!("{error}; after a restart, this server may not know its peers");
+            }
+            if let Err(error) = keel_store::mark_format(&folder.data(), directory.level()) {
+                tracing::error!("cannot mark {} with its format: {error}", folder.data().display());
             }
         });
     }

@@ -121,3 +121,8 @@ fn no_full_disk_breaks_a_promise() {
         assert!(summary.rare.contains_key(&path), "no seed reached {path:?}:\n{summary}");
     }
 }
+
+#[test]
+fn no_upgrade_breaks_a_promise() {
+    assert_no_failure(&batch(0..24, Faults::Upgrades, threads(), |_, _| {}));
+}

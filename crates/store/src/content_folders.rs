@@ -22,6 +22,8 @@ use std::path::{Path, PathBuf};
 use keel_machine::Space;
 use parking_lot::Mutex;
 
+use keel_proof::Ruleset;
+
 use crate::chunks::PackTable;
 use crate::device::{self, Device};
 use crate::owner::{Owner, names_in};
@@ -81,7 +83,9 @@ impl ContentFolders {
         let mut folders = vec![ContentFolder::open(data, !is_named).map_err(at_data)?];
         let mut opened = BTreeMap::from_iter(id_of(data)?.map(|id| (id, data.to_owned())));
         for (path, is_retiring) in found {
-            let (lock, at) = (crate::lock(&path, owners)?, |error| Error::at(&path, error));
+            let (lock, at) = (crate::lock(&path, owners, Ruleset::NEWEST, Ruleset::FIRST_LEVEL)?, |error| {
+                Error::at(&path, error)
+            });
             let id = id_of(&path)?.unwrap_or_else(|| format!("{:016x}", random()));
             if let Some(other) = opened.insert(id.clone(), path.clone()) {
                 return Err(Error::ContentIsCopied { folder: path, other });

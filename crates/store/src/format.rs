@@ -7,7 +7,9 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-/// Raise this with any change to what a data folder holds.
+use keel_proof::Ruleset;
+
+/// What a data folder holds at this build's level. A build writes it only once the cluster is at that level (rule E11).
 pub const FORMAT: &str = "11";
 
 /// The earlier formats, whose bytes this version reads as they are.
@@ -15,14 +17,18 @@ pub const EARLIER: [&str; 3] = ["8", "9", "10"];
 
 const PREFIX: &str = "format-";
 
-/// Fails if the folder is marked with another format.
-pub fn check(folder: &Path) -> io::Result<()> {
+fn format_at(level: Ruleset) -> &'static str {
+    if level == Ruleset::MADE_UP { "made-up" } else { FORMAT }
+}
+
+/// Fails if the folder is marked with a format that a build of this level cannot read.
+pub fn check(folder: &Path, build: Ruleset) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let name = entry?.file_name();
         if let Some(other) = name
             .to_str()
             .and_then(|name| name.strip_prefix(PREFIX))
-            .filter(|format| *format != FORMAT && !EARLIER.contains(format))
+            .filter(|format| ![FORMAT, format_at(build)].contains(format) && !EARLIER.contains(format))
         {
             let why = format!(
                 "its data is in format {other}, which this version of Keel cannot read (it writes format {FORMAT})"
@@ -33,9 +39,10 @@ pub fn check(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Marks the folder with the present format. An earlier mark stays, and an earlier version refuses a folder that has both.
-pub fn mark(folder: &Path) -> io::Result<()> {
-    File::create(folder.join(format!("{PREFIX}{FORMAT}"))).map(drop)
+/// Marks the folder with the format of the cluster's level. An earlier mark stays, and an earlier version refuses a folder
+/// that has both.
+pub fn mark(folder: &Path, level: Ruleset) -> io::Result<()> {
+    File::create(folder.join(format!("{PREFIX}{}", format_at(level)))).map(drop)
 }
 
 #[cfg(test)]

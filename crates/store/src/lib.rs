@@ -60,7 +60,7 @@ use std::{io, thread};
 
 use keel_machine::{Disk, Lookup, Part, Pinned, PrefetchClass, Recovered, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Directory, PublicKey, Role, Time, Verifier};
+use keel_proof::{Blob, Directory, PublicKey, Role, Ruleset, Time, Verifier};
 
 pub use checkpoint::Checkpoint;
 pub use chunks::Pins;
@@ -68,7 +68,7 @@ pub use completion::Completion;
 pub use config::Config;
 pub use device::space_under;
 pub use error::Error;
-pub use format::FORMAT as FOLDER_FORMAT;
+pub use format::{FORMAT as FOLDER_FORMAT, mark as mark_format};
 pub use memory::Memory;
 pub use pack_writer::Job;
 pub use short_turns::take_short_turns;
@@ -110,7 +110,7 @@ pub struct Store {
 /// Makes a new primary's data folder, with one record in its vote log.
 pub fn found(folder: &Path, identity: PublicKey, first_record: Blob) -> Result<(), Error> {
     let at = |error| Error::at(folder, error);
-    let _lock = lock(folder, &[Owner::server(identity)])?;
+    let _lock = lock(folder, &[Owner::server(identity)], Ruleset::NEWEST, Ruleset::FIRST_LEVEL)?;
     let (mut log, contents) = open_log(folder, identity, Device::default()).map_err(at)?;
     if !contents.records.is_empty() {
         return Err(Error::Founded(folder.into()));
@@ -135,7 +135,7 @@ impl Store {
         // damage.
         std::env::current_dir().map_err(|_| Error::NoWorkingDirectory)?;
         let owners = [Owner::server(identity), Owner::cluster(directory.cluster)];
-        let _lock = lock(folder, &owners)?;
+        let _lock = lock(folder, &owners, verifier.level(), directory.level())?;
         set_aside::remove_unfinished(folder).map_err(at)?;
         let shared = Arc::new(Shared::open(folder, config, &owners, Box::new(report)).map_err(at)?);
         let (to_collect, collections) = mpsc::channel();
@@ -411,10 +411,13 @@ impl Drop for Lock {
 }
 
 /// Locks the folder, and marks it with its format and its owners, unless it has others.
-fn lock(folder: &Path, owners: &[Owner]) -> Result<Lock, Error> {
+fn lock(folder: &Path, owners: &[Owner], build: Ruleset, cluster: Ruleset) -> Result<Lock, Error> {
     let at = |error| Error::at(folder, error);
-    let check =
-        || format::check(folder).map_err(at).and_then(|()| owners.iter().try_for_each(|it| it.check(folder)));
+    let check = || {
+        format::check(folder, build)
+            .map_err(at)
+            .and_then(|()| owners.iter().try_for_each(|it| it.check(folder)))
+    };
     fs::create_dir_all(folder).and_then(|()| Device::default().sync_name(folder)).map_err(at)?;
     check()?;
     let file = File::create(folder.join("lock")).map_err(at)?;
@@ -425,7 +428,9 @@ fn lock(folder: &Path, owners: &[Owner]) -> Result<Lock, Error> {
     };
     // Another server may have had the lock since the first check.
     check()?;
-    format::mark(folder).and_then(|()| owners.iter().try_for_each(|owner| owner.mark(folder))).map_err(at)?;
+    format::mark(folder, cluster)
+        .and_then(|()| owners.iter().try_for_each(|owner| owner.mark(folder)))
+        .map_err(at)?;
     Ok(lock)
 }
 

@@ -195,6 +195,10 @@ pub struct Holdings {
     pub primaries: Vec<ServerId>,
     /// The server's [`crate::RELEASE`].
     pub release: String,
+    /// The level of the server's build.
+    pub level: keel_proof::Ruleset,
+    /// The users who have lately come with a build of an earlier level. Only an administrator is told.
+    pub old_clients: Vec<PublicKey>,
 }
 
 /// The size and free space, in bytes, of the file system that holds a server's data.

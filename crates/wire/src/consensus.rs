@@ -148,6 +148,8 @@ pub enum ToMember {
     },
     /// The leader is silent, so the sender would rather be in this view, for as long as that lasts (rule L12).
     Doubt(View),
+    /// Stands for a message that a later level adds. It is sent only at [`keel_proof::Ruleset::MADE_UP`].
+    MadeUp,
 }
 
 /// A block with its inline content. There is one blob for each entry, which is empty if the entry has no inline
@@ -262,6 +264,7 @@ impl ToMember {
             | Self::Have(_)
             | Self::Wanted(_)
             | Self::Starved
+            | Self::MadeUp
             | Self::Doubt(_)
             | Self::GetPast(_)
             | Self::Past { .. }

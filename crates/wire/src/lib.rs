@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::{CHUNK_BYTES, Slice};
-use keel_proof::{Blob, Entry};
+use keel_proof::{Blob, Entry, Ruleset};
 
 use chunks::{Step, ToChunks, Transfer};
 use consensus::{ToConsensus, ToMember};
@@ -29,8 +29,13 @@ use reads::{ToMirror, ToReads};
 use reply::Reply;
 pub use tag::Tag;
 
-/// Changes with any change to these types. Links between different versions are refused.
-pub const VERSION: u16 = 8;
+/// The version of these types at this build's level.
+pub const VERSION: u16 = version_at(Ruleset::NEWEST);
+
+/// Each level has one version of the messages. A link begins with that of its dialer's build.
+pub const fn version_at(level: Ruleset) -> u16 {
+    8 + (level.0 - Ruleset::FIRST_LEVEL.0) as u16
+}
 
 /// The version of Keel that this build is. Many releases share one [`VERSION`].
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");

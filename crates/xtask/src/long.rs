@@ -25,6 +25,8 @@ pub enum Part {
     Storms,
     /// Every scenario and probe of the outside checker, with real processes and disks. It needs root.
     Soaks,
+    /// Eight sites roll through the made-up next level, under the outside checker. It needs root.
+    Upgrade,
     /// Ten minutes of each fuzzer.
     Fuzzers,
     /// The packages, and the wheel's installation from a file and from a git URL.
@@ -44,6 +46,7 @@ pub fn check(parts: &[Part]) -> Result<()> {
             Part::Drills => build_programs().and_then(|()| python::paste_manual(&["-mslow".into()])),
             Part::Storms => storms(),
             Part::Soaks => build_programs().and_then(|()| promises::check_all()),
+            Part::Upgrade => build_programs().and_then(|()| promises::check_an_upgrade()),
             Part::Fuzzers => fuzzers(),
             Part::Wheel => python_package::test_installs(),
             Part::Keycloak => build_programs().and_then(|()| keycloak()),
@@ -57,7 +60,7 @@ pub fn check(parts: &[Part]) -> Result<()> {
 }
 
 fn storms() -> Result<()> {
-    let kinds = ["any", "forgeries", "disasters", "handovers", "full-disks"];
+    let kinds = ["any", "forgeries", "disasters", "handovers", "full-disks", "upgrades"];
     all_of(
         kinds.map(|kind| cargo("run --release --package keel-sim -- --seeds 1000 --faults", &[kind.into()])),
     )

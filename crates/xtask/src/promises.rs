@@ -28,6 +28,13 @@ pub fn check_briefly() -> Result<()> {
         .with_context(|| format!("the record and logs are in {}", out.display()))
 }
 
+pub fn check_an_upgrade() -> Result<()> {
+    let out = empty_folder()?;
+    run(python("levels.py")?.args(["gentle", "1"]).arg(&out).args(["--big", "--seconds", "40"]))?;
+    run(python("check.py")?.arg(&out))
+        .with_context(|| format!("the record and logs are in {}", out.display()))
+}
+
 /// Every scenario and every probe.
 pub fn check_all() -> Result<()> {
     system::require(&[system::BROWSER])?;

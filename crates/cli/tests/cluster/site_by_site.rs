@@ -185,10 +185,22 @@ impl Installation {
     }
 
     pub fn start(&mut self, name: &str) {
+        self.start_with(name, &[]);
+    }
+
+    pub fn start_with(&mut self, name: &str, variables: &[(&str, &str)]) {
         let log = fs::File::options().create(true).append(true).open(self.path(name).join("log")).unwrap();
         let mut command = self.keel("nobody", &["serve", "--exit-with-parent", name]);
-        command.env("KEEL_LOG_FORMAT", "json").stdin(Stdio::piped()).stderr(log);
+        command
+            .envs(variables.iter().copied())
+            .env("KEEL_LOG_FORMAT", "json")
+            .stdin(Stdio::piped())
+            .stderr(log);
         self.running.insert(name.into(), Process(command.spawn().unwrap()));
+    }
+
+    pub fn has_exited(&mut self, name: &str) -> bool {
+        self.running.get_mut(name).unwrap().0.try_wait().unwrap().is_some()
     }
 
     pub fn signal(&self, name: &str, signal: Signal) {

@@ -235,7 +235,7 @@ fn the_version_shows_the_formats_that_the_manual_lists() {
     let [rules, messages, folder, profile, certificate] =
         ["| a ring's", "| messages", "| a server's", "| a profile's", "| [certificates]"].map(written);
     let formats = format!(
-        "; ruleset {rules}, messages {messages}, data folder {folder}, profile {profile}, certificate {certificate})\n"
+        "; level {rules}, messages {messages}, data folder {folder}, profile {profile}, certificate {certificate})\n"
     );
     assert!(said.ends_with(&formats), "{said}");
 }

@@ -395,6 +395,7 @@ mod tests {
             era: Default::default(),
             ruleset: keel_proof::Ruleset::NEWEST,
             term: Default::default(),
+            tail: Default::default(),
         };
         Arc::new(Block { header, batch: Batch { view: View(0), entries: Vec::new() } })
     }

@@ -138,6 +138,7 @@ impl Replica {
                 }
                 self.agree(ctx, |pbft, ctx| pbft.on_vote(ctx, from, vote))
             }
+            ToMember::MadeUp => {}
             ToMember::Starved => self.pacemaker.on_starved(ctx.instant(), from),
             ToMember::Complain(view) => {
                 self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_complaint(ctx, from, view))

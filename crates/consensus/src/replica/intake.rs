@@ -451,6 +451,7 @@ fn needs_administrators(op: &Op) -> bool {
         | Op::SetOwner(_)
         | Op::SetCap(_)
         | Op::ConfirmPlainProjects(_)
+        | Op::RaiseLevel(_)
         | Op::Foretell(_)
         | Op::FollowCatalog(_)
         | Op::Join { .. }

@@ -152,6 +152,7 @@ fn to_member(member: Sender, message: &ToMember) -> Row {
         | ToMember::Complain(_)
         | ToMember::Doubt(_)
         | ToMember::Starved
+        | ToMember::MadeUp
         | ToMember::ViewChange { .. }
         | ToMember::NewView(_)
         | ToMember::RelayedVotes(_)

@@ -29,6 +29,7 @@ struct Client {
     _lease: Lease,
     outbox: Arc<Outbox>,
     path: Option<Path>,
+    is_behind: bool,
 }
 
 impl Default for Clients {
@@ -68,7 +69,10 @@ impl Clients {
             connected = self.connected.write();
         }
         let outbox = Arc::new(welcoming(Outbox::sharing(&self.pool), path.as_ref()));
-        connected.insert(link.number, Client { link, _lease: lease, outbox: Arc::clone(&outbox), path });
+        connected.insert(
+            link.number,
+            Client { link, _lease: lease, outbox: Arc::clone(&outbox), path, is_behind: false },
+        );
         Some(outbox)
     }
 
@@ -100,6 +104,17 @@ impl Clients {
 
     pub(super) fn remove(&self, link: Link) {
         self.connected.write().remove(&link.number);
+    }
+
+    /// Notes that this connection is from a build of an earlier level than ours.
+    pub(super) fn mark_behind(&self, link: Link) {
+        if let Some(client) = self.connected.write().get_mut(&link.number) {
+            client.is_behind = true;
+        }
+    }
+
+    pub fn is_behind(&self, link: Link) -> bool {
+        self.connected.read().get(&link.number).is_some_and(|client| client.is_behind)
     }
 
     pub fn send(&self, to: Link, frame: Frame) -> bool {

@@ -259,6 +259,9 @@ impl Acceptor {
             Peer::Client(link) => {
                 let outbox =
                     self.clients.admit(link, path_back, lease, |link| inbox.account(Peer::Client(link)));
+                if hello.version < keel_wire::version_at(crate::build_level()) {
+                    self.clients.mark_behind(link);
+                }
                 outbox.inspect(|_| inbox.opened(link)).ok_or(Refusal::Full)
             }
         }

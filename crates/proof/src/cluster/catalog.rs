@@ -1,7 +1,9 @@
 //! The catalog's records. Each is a file of [`ProjectId::CATALOG`] with empty content and the record in
 //! its metadata, so reads, listings, proofs and secondaries all work on the catalog unchanged.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -12,7 +14,7 @@ use crate::limits::ENTRY_BYTES;
 use crate::reconciliation::Reconciled;
 use crate::removal::Removal;
 use crate::{Administrators, Answer, Blob, Committee, Cut, Invalid, Key, Metadata, Op, ProjectId, PublicKey};
-use crate::{EpochChange, Hash, RingId, RingPlan, Server, Site, SiteId, Time, encode};
+use crate::{EpochChange, Hash, RingId, RingPlan, Server, ServerId, Site, SiteId, Time, encode};
 
 const LABEL: &str = "record";
 const CALL_LABEL: &str = "call";
@@ -67,6 +69,34 @@ pub enum Record {
     Reconciled(Reconciled),
     Device(Box<Device>),
     Devices(Devices),
+    Turn(Turn),
+}
+
+/// An operator's word that these servers may be stopped. The catalog has one such record, so sites take turns (rule E12).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Turn {
+    pub holder: PublicKey,
+    pub servers: BTreeSet<ServerId>,
+    pub until: Time,
+}
+
+impl Turn {
+    /// A turn that nobody ends keeps the other sites waiting for at most this long.
+    pub const LONGEST: Duration = Duration::from_secs(12 * 3600);
+
+    pub fn is_too_long_at(&self, time: Time) -> bool {
+        self.until > time + Self::LONGEST + crate::limits::CLOCK_TOLERANCE
+    }
+
+    /// One that was taken while the catalog's time was far ahead has ended.
+    pub fn lasts_at(&self, time: Time) -> bool {
+        time < self.until && !self.is_too_long_at(time)
+    }
+
+    /// Whether the other may take this turn's place while it lasts.
+    pub fn is_renewed_by(&self, other: &Self) -> bool {
+        (self.holder, &self.servers) == (other.holder, &other.servers)
+    }
 }
 
 /// The first step of a change of administrators (rule O4). It gives no power, but it lets those in office confirm the
@@ -279,6 +309,7 @@ impl Record {
             Self::Invitation(invitation) => invitation_key(&invitation.name),
             Self::Reconciled(_) => reconciled_key(),
             Self::Policy(_) => policy_key(),
+            Self::Turn(_) => turn_key(),
             Self::PrivateByDefault(_) => private_by_default_key(),
             Self::PolicyOrder(_) => policy_order_key(),
             Self::Decision(decision) => decision_key(decision.change.ring()),
@@ -297,8 +328,9 @@ impl Record {
         Metadata::from([(LABEL.to_owned(), encode(self).into())])
     }
 
+    /// `None` also for a kind that a later level has added, which readers pass over.
     pub fn from_metadata(metadata: &Metadata) -> Option<Self> {
-        borsh::from_slice(metadata.get(LABEL)?).ok()
+        crate::extension::value(metadata.get(LABEL)?).ok()
     }
 
     /// The metadata of the save that claims a project's name. It has the token of the call that makes the claim, if
@@ -325,6 +357,10 @@ pub fn rotation_key(generation: u64) -> Key {
 
 pub fn private_by_default_key() -> Key {
     key("defaults/private".into())
+}
+
+pub fn turn_key() -> Key {
+    key("turn".into())
 }
 
 pub fn policy_key() -> Key {

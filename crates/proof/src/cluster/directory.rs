@@ -184,9 +184,9 @@ impl Directory {
         &self.layouts
     }
 
-    /// Whether the two have the same records, whatever their proofs.
+    /// Whether the two have the same records and level, whatever their proofs.
     pub fn has_same_records(&self, other: &Self) -> bool {
-        self.amendments == other.amendments
+        self.amendments == other.amendments && self.level() == other.level()
     }
 
     /// Applies a record. The caller must have verified that it is the catalog's latest.
@@ -222,6 +222,7 @@ impl Directory {
             | Record::Group(_)
             | Record::Device(_)
             | Record::Devices(_)
+            | Record::Turn(_)
             | Record::Membership(_) => return,
         }
         // Rule O5: the catalog's record of its administrators may be from before a change that it has lost.
@@ -340,6 +341,12 @@ impl Directory {
         self.servers.extend(moved.into_iter().map(|(_, server)| (server.id, server)));
         self.introductions = orders;
         self.placements = self.sites.keys().map(|site| (*site, OnceLock::new())).collect();
+    }
+
+    /// Rule E11: the cluster's level, which is the catalog's ruleset.
+    pub fn level(&self) -> Ruleset {
+        let catalog = self.newest_committee(RingId::CATALOG).unwrap_or(&self.rings[&RingId::CATALOG]);
+        catalog.ruleset.max(Ruleset::FIRST_LEVEL)
     }
 
     /// What each ring's [`Committee::appointment`] should be.

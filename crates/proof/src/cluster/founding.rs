@@ -136,6 +136,7 @@ impl RingPlan {
             seated: None,
             anchor: None,
             members: self.members.clone(),
+            tail: Default::default(),
         }
     }
 }

@@ -58,6 +58,8 @@ pub enum Command {
         document: Hash,
         catalog: crate::RingPlan,
     },
+    /// Raises the cluster's level by one, for good (rule E11). The catalog obeys it first, and then every other ring.
+    RaiseLevel(crate::Ruleset),
 }
 
 /// Asks a fenced epoch's members to agree on its one successor, before the [`Command::Recover`] for it is sent (rule
@@ -269,6 +271,7 @@ impl Order {
             | Command::Fence { .. }
             | Command::Reserve(_)
             | Command::Reconcile(_)
+            | Command::RaiseLevel(_)
             | Command::ConfirmPlainProjects { .. } => Some(self.planned + ORDER_LIFETIME),
             Command::ChangeMembers(MemberChange { expires, .. })
             | Command::Split(Split { expires, .. })

@@ -10,7 +10,7 @@ use crate::{
     Claim, ClusterId, Epoch, Hash, Invalid, Key, KeyRange, NextMember, PublicKey, RingId, SecretKey,
     ServerId, Signature, SiteId, Statement, Verifier, View,
 };
-use crate::{Era, Ruleset, extension};
+use crate::{Era, Ruleset, Tail, extension};
 
 /// An era is a minute, and no ring hands over so often. Epochs then fit in 32 bits for 81 years (rule W1).
 pub(crate) const EPOCHS_AN_ERA: u64 = 100;
@@ -65,6 +65,7 @@ pub struct Committee {
     pub anchor: Option<Anchor>,
     /// The home member first, and then the order in which the others lead.
     pub members: Vec<Member>,
+    pub tail: Tail,
 }
 
 /// Names one committee of the catalog, as proved from one policy.
@@ -97,9 +98,10 @@ impl BorshSerialize for Committee {
             seated,
             anchor,
             members,
+            tail,
         } = self;
         (cluster, ring, epoch, range, first_view).serialize(writer)?;
-        extension::write(recovered_from, (*ruleset, *era), writer)?;
+        extension::write_with_tail(recovered_from, (*ruleset, *era), tail, writer)?;
         extension::write(appointment, *is_provisional, writer)?;
         extension::write(seated, *anchor, writer)?;
         members.serialize(writer)
@@ -109,7 +111,7 @@ impl BorshSerialize for Committee {
 impl BorshDeserialize for Committee {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (cluster, ring, epoch, range, first_view) = BorshDeserialize::deserialize_reader(reader)?;
-        let (recovered_from, (ruleset, era)) = extension::read(reader)?;
+        let (recovered_from, (ruleset, era), tail) = extension::read_with_tail(reader)?;
         let (appointment, is_provisional) = extension::read(reader)?;
         let (seated, anchor) = extension::read(reader)?;
         let members = BorshDeserialize::deserialize_reader(reader)?;
@@ -127,6 +129,7 @@ impl BorshDeserialize for Committee {
             seated,
             anchor,
             members,
+            tail,
         })
     }
 }
@@ -198,7 +201,8 @@ impl Committee {
     /// This committee as the one that a recovery begins on the header `last`, in the first era that it may have.
     pub fn recovering_from(&self, last: Hash) -> Self {
         let era = Era(self.era.0.max(self.epoch.0 / EPOCHS_AN_ERA).saturating_add(1));
-        Self { recovered_from: Some(last), ruleset: Ruleset::NEWEST, ..self.in_era(era) }
+        let ruleset = self.ruleset.max(Ruleset::FIRST_LEVEL);
+        Self { recovered_from: Some(last), ruleset, ..self.in_era(era) }
     }
 
     /// Rule F6: this committee in a later era. Its epoch leaps with the era, and so passes any handover that the recovery
@@ -240,17 +244,20 @@ impl Committee {
         Statement { cluster: self.cluster, ring: self.ring, epoch: self.epoch, era: self.era, claim }
     }
 
-    /// Refuses a committee whose size, sites or keys would make its quorums unsafe, or whose rules are unknown.
+    /// Refuses a committee whose size, sites or keys would make its quorums unsafe, or that this build cannot read.
+    /// It reads the level after its own, though it cannot execute that (rule E11).
     pub fn check_shape(&self) -> Result<(), Invalid> {
         fn distinct<T: Ord>(members: &[Member], by: impl Fn(&Member) -> T) -> bool {
             members.iter().map(by).collect::<BTreeSet<_>>().len() == members.len()
         }
-        if self.ruleset > Ruleset::NEWEST {
+        if self.ruleset > Ruleset::NEWEST.next() {
             return Err(Invalid::Ruleset(self.ruleset));
         }
         let members = &self.members;
         let flaw = if self.ruleset == Ruleset::FIRST && (self.era != Era(0) || self.is_provisional) {
             "the first rules have no eras"
+        } else if self.ruleset <= Ruleset::FIRST_LEVEL && !self.tail.is_empty() {
+            "a committee has fields that its rules do not"
         } else if members.len() % 3 != 1 || !(4..=RING_MEMBERS).contains(&members.len()) {
             "a ring needs 3f+1 members: 4, 7 or 10"
         } else if !distinct(members, |member| member.site) || !distinct(members, |member| member.server) {

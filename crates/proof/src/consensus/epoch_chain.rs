@@ -278,6 +278,18 @@ impl EpochChain {
         self.epoch_changes.iter().find_map(shown_by).unwrap_or_default()
     }
 
+    /// Rule E11: the order under which this ring went on to this level.
+    pub fn order_for_level(&self, level: Ruleset) -> Option<&ProvenOrder> {
+        self.epoch_changes.iter().rev().find_map(|change| match change {
+            EpochChange::Handover { order: Some(order), .. }
+                if *order.command() == Command::RaiseLevel(level) =>
+            {
+                Some(&**order)
+            }
+            _ => None,
+        })
+    }
+
     /// The servers that were members and are no longer, the latest to leave first. Just after they leave, they may
     /// have the only copy of the ring's last blocks and content. The list is cut short, but has room for the leavers
     /// of a handover and of two recoveries.
@@ -516,7 +528,9 @@ impl Verifier {
         let next = successors.iter().find(|next| next.ring == current.ring && follows(next));
         let next = next.ok_or(Invalid::Malformed("a handover does not continue its ring"))?;
         next.check_shape()?;
-        if next.ruleset < current.ruleset {
+        // Rule E11. A recovery may not have heard of the handover that raised the level, and then drops it.
+        let built_on = epoch_change.last_header().ruleset.max(Ruleset::FIRST_LEVEL);
+        if next.ruleset < current.ruleset.min(built_on) {
             return Err(Invalid::Malformed("a ring goes back to earlier rules"));
         }
         // Rule T1. Members could otherwise give themselves an era that outranks every recovery.

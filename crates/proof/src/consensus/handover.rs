@@ -1,9 +1,11 @@
 //! Rule E6: what a handover may change, and on whose order.
 //!
 //! ⚠ An attacker with 2f+1 keys of a ring can certify any handover. So by themselves the members change only their
-//! voting keys and their rules. Seats, ranges, administrators and the anchor concern other rings' servers too.
+//! voting keys. Seats, ranges, administrators, the level and the anchor concern other rings' servers too.
 
 use crate::{Command, Committee, Invalid, Member, MemberChange, NextMember, ProvenOrder, Ruleset, Verifier};
+
+const UNORDERED_LEVEL: &str = "no order raises a handover's level";
 
 impl Verifier {
     /// Checks that these committees may follow `current` in a handover that carries this order.
@@ -16,6 +18,7 @@ impl Verifier {
         match (successors, order) {
             ([next], _) if (next.cluster, &next.range) == (current.cluster, &current.range) => {
                 if current.ruleset == Ruleset::FIRST {
+                    require(next.ruleset <= Ruleset::FIRST_LEVEL, UNORDERED_LEVEL)?;
                     return require(order.is_none(), "under the first rules, only a split carries its order");
                 }
                 self.whole_ring(current, next, order)
@@ -42,6 +45,7 @@ impl Verifier {
         let mut has_its_seats =
             next.next_members() == current.next_members() && next.seating() == current.seating();
         let (mut appointment, mut anchor) = (current.appointment, current.anchor);
+        let mut level = current.ruleset.max(Ruleset::FIRST_LEVEL);
         if let Some(order) = order {
             match self.order_for(current, order)?.into_inner() {
                 Command::ChangeMembers(change) => {
@@ -50,6 +54,10 @@ impl Verifier {
                     has_its_seats = may_resize && seats(change, current, next);
                 }
                 Command::MoveAnchor(_) => anchor = Some(order.anchor_after(current)?),
+                Command::RaiseLevel(ordered) => {
+                    require(*ordered == current.ruleset.next() && *ordered == next.ruleset, UNORDERED_LEVEL)?;
+                    level = *ordered;
+                }
                 _ => {
                     let all = [&order.rotations[..], std::slice::from_ref(&order.order)].concat();
                     let founders = &order.founding_summary.administrators;
@@ -58,6 +66,7 @@ impl Verifier {
                 }
             }
         }
+        require(next.ruleset <= level, UNORDERED_LEVEL)?;
         require(has_its_seats, "no order gives a handover's members their seats")?;
         require(next.appointment == appointment, "no order appoints a handover's administrators")?;
         require(next.anchor == anchor, "nothing proves a handover's anchor")

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     ClusterId, Committee, Entry, Epoch, Hash, Height, KeyRange, Position, RingId, Time, View, VoteTarget,
 };
-use crate::{Era, Ruleset, Term, extension};
+use crate::{Era, Ruleset, Tail, Term, extension};
 
 /// A block's header. It names its parent, its batch and the state after that batch, and it is what members vote on.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +32,7 @@ pub struct Header {
     /// How many updates of files the ring has applied, including those before a split. The difference between two
     /// certified headers proves the ring's load.
     pub updates: u64,
+    pub tail: Tail,
 }
 
 impl BorshSerialize for Header {
@@ -51,9 +52,10 @@ impl BorshSerialize for Header {
             era,
             term,
             updates,
+            tail,
         } = self;
         (cluster, ring, range, epoch, height, parent, time, batch, root).serialize(writer)?;
-        extension::write(handover, (*ruleset, *era, *term), writer)?;
+        extension::write_with_tail(handover, (*ruleset, *era, *term), tail, writer)?;
         updates.serialize(writer)
     }
 }
@@ -62,7 +64,7 @@ impl BorshDeserialize for Header {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (cluster, ring, range, epoch, height, parent, time, batch, root) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (handover, (ruleset, era, term)) = extension::read(reader)?;
+        let (handover, (ruleset, era, term), tail) = extension::read_with_tail(reader)?;
         let updates = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             cluster,
@@ -79,6 +81,7 @@ impl BorshDeserialize for Header {
             era,
             term,
             updates,
+            tail,
         })
     }
 }

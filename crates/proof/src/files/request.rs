@@ -159,7 +159,8 @@ pub enum Op {
     HoldRoom(HoldRoom),
     /// Shows a ring an order for a project's owner or cap, before the project's first ring applies it. Anyone may submit it.
     Foretell(Box<ProvenOrder>),
-    /// A member asks, under its identity key, to end this epoch and go on under later rules (rule E5).
+    /// A member asks, under its identity key, to end this epoch and go on under later rules, up to the first level
+    /// (rule E5).
     RaiseRules {
         epoch: Epoch,
         ruleset: Ruleset,
@@ -232,6 +233,10 @@ pub enum Op {
     Bundled(Box<Bundled>),
     /// A writer takes, renews or ends a lease (rule X12).
     Lease(Box<LeaseChange>),
+    /// Carries the administrators' order to go on to the next level (rule E11). Anyone may submit it.
+    RaiseLevel(Box<ProvenOrder>),
+    /// A member's request at [`Ruleset::MADE_UP`], which stands for an operation that a later level adds.
+    MadeUp,
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -392,6 +397,11 @@ pub enum Refusal {
     Lapsed,
     #[error("the project has 65,536 locks in one ring, which is the most")]
     TooManyLeases,
+    /// Levels after the first number their new reasons here, so that the clients of the level before can read the outcome.
+    #[error(
+        "the cluster has a rule against it that this version of Keel does not know (number {0}); upgrade Keel"
+    )]
+    Later(u16),
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.
@@ -413,10 +423,18 @@ impl FromStr for RequestKey {
 }
 
 impl Op {
-    /// The rules under which a batch may hold this operation. A retired operation keeps its place and its bytes, so
-    /// that old blocks still decode.
+    /// Whether a batch under these rules may hold this operation.
+    pub fn is_valid_under(&self, ruleset: Ruleset) -> bool {
+        match self {
+            Self::MadeUp => ruleset == Ruleset::MADE_UP,
+            _ => self.rulesets().contains(&ruleset.min(Ruleset::NEWEST)),
+        }
+    }
+
+    /// A retired operation keeps its place and its bytes, so that old blocks still decode.
     pub fn rulesets(&self) -> RangeInclusive<Ruleset> {
         match self {
+            Self::RaiseLevel(_) => Ruleset::FIRST_LEVEL..=Ruleset::NEWEST,
             Self::Guarded(guarded) => guarded.op.rulesets(),
             Self::Freeze(History::Keep) | Self::Close(_) | Self::Settle(_) => {
                 Ruleset::SECOND..=Ruleset::NEWEST
@@ -559,9 +577,9 @@ impl Request {
         if matches!(&self.op, Op::Guarded(guarded) if guarded.op.subjects().is_none()) {
             return Err(Invalid::Malformed("only a change of rights, settings or a group may be guarded"));
         }
-        // A member that does not know the rules must not vote to go on to them (rule E5).
+        // Only the administrators raise the rules further (rule E11).
         if let Op::RaiseRules { ruleset, .. } = self.op
-            && ruleset > Ruleset::NEWEST
+            && ruleset > Ruleset::FIRST_LEVEL
         {
             return Err(Invalid::Ruleset(ruleset));
         }

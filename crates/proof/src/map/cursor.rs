@@ -263,7 +263,7 @@ impl<'a> Item<'a> {
     }
 
     pub(crate) fn decode<T: BorshDeserialize>(self) -> Result<T, MissingNode> {
-        borsh::from_slice(self.leaf.value(self.index)).map_err(|_| MissingNode(self.leaf.hash()))
+        crate::extension::value(self.leaf.value(self.index)).map_err(|_| MissingNode(self.leaf.hash()))
     }
 
     pub(super) fn link(self) -> Option<Link> {

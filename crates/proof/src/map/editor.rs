@@ -64,7 +64,7 @@ impl Editor {
             Reached::Child(tree) => match tree.reach(key) {
                 Reached::Sealed(link) => link.get(&mut nodes, key),
                 Reached::Value(value) => {
-                    borsh::from_slice(value).map(Some).map_err(|_| MissingNode(self.base.root()))
+                    crate::extension::value(value).map(Some).map_err(|_| MissingNode(self.base.root()))
                 }
                 Reached::Absent | Reached::Child(_) | Reached::SealedChild(_) => Ok(None),
             },
@@ -102,7 +102,7 @@ impl Editor {
         let Some((key, value)) = last.as_deref().map(key_and_value).filter(|(key, _)| *key >= first) else {
             return Ok(None);
         };
-        Ok(Some((key.to_vec(), borsh::from_slice(value).map_err(|_| MissingNode(self.base.root()))?)))
+        Ok(Some((key.to_vec(), crate::extension::value(value).map_err(|_| MissingNode(self.base.root()))?)))
     }
 
     /// Sets a key's value, and creates the section if necessary. A section's name has 1 to 255 bytes.

@@ -123,7 +123,7 @@ impl Link {
     /// The value of a key in the section whose root this is. It fetches what a cursor would, and keeps no path.
     fn get<T: BorshDeserialize>(&self, fetch: &mut impl Fetch, key: &[u8]) -> Result<Option<T>, MissingNode> {
         let Some((leaf, index)) = self.find(fetch, key)? else { return Ok(None) };
-        borsh::from_slice(leaf.value(index)).map(Some).map_err(|_| MissingNode(leaf.hash()))
+        crate::extension::value(leaf.value(index)).map(Some).map_err(|_| MissingNode(leaf.hash()))
     }
 
     fn load(&self, nodes: &dyn NodeSource) -> Result<Arc<Node>, MissingNode> {

@@ -53,6 +53,13 @@ impl Changes {
         self.map.insert(&section(key.project, Part::Files), key.path.as_bytes(), version)
     }
 
+    /// Writes a file's latest version again, with a field at its end that only a later level knows.
+    pub fn add_field(&mut self, key: &Key, field: u64) -> Result<(), MissingNode> {
+        let files = section(key.project, Part::Files);
+        let Some(version) = self.map.get::<Version>(&files, key.path.as_bytes())? else { return Ok(()) };
+        self.map.insert(&files, key.path.as_bytes(), &(version, field))
+    }
+
     pub fn set_old_version(&mut self, key: &Key, version: &Version) -> Result<(), MissingNode> {
         let place = schema::history_key(&key.path, version.number);
         self.map.insert(&section(key.project, Part::History), &place, version)

@@ -33,7 +33,7 @@ type Versions = Vec<(Key, Version)>;
 /// The content of each version in this node.
 pub fn contents_of(node: &Node) -> Contents {
     let Some(project) = versions_of(node.section()) else { return Vec::new() };
-    let content = |index| borsh::from_slice::<Version>(node.value(index)).ok()?.content;
+    let content = |index| crate::extension::value::<Version>(node.value(index)).ok()?.content;
     (0..node.len()).filter_map(content).map(|content| (project, content)).collect()
 }
 
@@ -44,7 +44,7 @@ fn files_in(node: &Node) -> Versions {
     }
     let file = |index| {
         let path = str::from_utf8(node.key(index)).ok()?;
-        Some((Key::new(project, path), borsh::from_slice(node.value(index)).ok()?))
+        Some((Key::new(project, path), crate::extension::value(node.value(index)).ok()?))
     };
     (0..node.len()).filter_map(file).collect()
 }
@@ -87,7 +87,8 @@ impl State {
                 let key = leaf.key(index);
                 if first.as_deref().is_none_or(|first| first <= key)
                     && end.as_deref().is_none_or(|end| key < end)
-                    && let Ok(Version { content: Some(content), .. }) = borsh::from_slice(leaf.value(index))
+                    && let Ok(Version { content: Some(content), .. }) =
+                        crate::extension::value(leaf.value(index))
                 {
                     contents.push((project, content));
                 }

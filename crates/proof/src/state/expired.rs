@@ -60,7 +60,7 @@ impl State {
         let changes = later.change();
         self.0.each_gone(&later.0, has_versions_of_files, |name, place, value| {
             if let Some(key) = file_at(name, place).filter(|key| range.contains(key))
-                && let Ok(mut version) = borsh::from_slice::<Version>(value)
+                && let Ok(mut version) = crate::extension::value::<Version>(value)
                 && version.size() > 0
                 && !version.is_restoration()
                 && changes.has_dropped(&key, version.number) == Ok(true)

@@ -50,7 +50,7 @@ impl BorshDeserialize for KnownKey {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut value = Vec::new();
         reader.read_to_end(&mut value)?;
-        if value.is_empty() { Ok(Self::Revoked) } else { borsh::from_slice(&value).map(Self::Device) }
+        if value.is_empty() { Ok(Self::Revoked) } else { crate::extension::value(&value).map(Self::Device) }
     }
 }
 

@@ -47,7 +47,7 @@ pub(super) fn get<T: BorshDeserialize>(
         bytes.extend(piece);
         pieces += 1;
     }
-    let decode = || borsh::from_slice(&bytes).map_err(|_| MissingNode(Hash::of_bytes(&bytes)));
+    let decode = || crate::extension::value(&bytes).map_err(|_| MissingNode(Hash::of_bytes(&bytes)));
     (pieces > 0).then(decode).transpose()
 }
 

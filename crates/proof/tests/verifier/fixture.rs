@@ -42,6 +42,7 @@ pub fn header(committee: &Committee) -> Header {
         era: committee.era,
         ruleset: committee.ruleset,
         term: Default::default(),
+        tail: Default::default(),
     }
 }
 

@@ -12,6 +12,7 @@ use keel_proof::{Key, ServerId, SiteId};
 use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::{Lane, Message};
 
+use super::upgrade;
 use crate::{Backup, Damage, Identity, NetworkFaults, Node, SeededRng, Sim, SiteLink, key};
 
 /// How often one server may lose its vote log. A ring doubles the wait for each new voting key that a server asks
@@ -34,6 +35,8 @@ pub struct FaultInjector {
     undos: Vec<(Duration, Undo)>,
     /// When each server's stalls of checkpoints end by themselves.
     stalls: BTreeMap<ServerId, Duration>,
+    /// Whether the order to raise the level may have been given, so that no server may go back.
+    is_finishing: bool,
     rng: SeededRng,
 }
 
@@ -59,6 +62,8 @@ enum Kind {
     Twins,
     Move,
     Split,
+    OtherBuild,
+    Finish,
 }
 
 enum Undo {
@@ -81,7 +86,8 @@ impl FaultInjector {
         }
         let faulty = sim.shape.twins.iter().map(|twin| (*twin, None)).collect();
         let (lost_logs, backups, undos, stalls) = Default::default();
-        let mut injector = Self { done: 0, kinds, faulty, lost_logs, backups, undos, stalls, rng };
+        let mut injector =
+            Self { done: 0, kinds, faulty, lost_logs, backups, undos, stalls, is_finishing: false, rng };
         if faults == Faults::Forgeries {
             let liar = injector.rng.pick(&sim.shape.primaries());
             injector.forge(sim, liar);
@@ -118,6 +124,10 @@ impl FaultInjector {
         kinds.extend(sim.shape.links.map(|_| Degrade));
         if faults == Faults::FullDisks {
             kinds.extend([FullDisk, FullDisk, FullDisk, LateCheckpoints]);
+        }
+        if faults == Faults::Upgrades {
+            kinds.extend([OtherBuild].repeat(kinds.len()));
+            kinds.extend([Finish].repeat(kinds.len() / 5));
         }
         kinds
     }
@@ -168,6 +178,17 @@ impl FaultInjector {
             Kind::Twins => self.split_twins(sim),
             Kind::Move => self.move_seats(sim),
             Kind::Split => self.split(sim),
+            Kind::OtherBuild if self.is_finishing => vec![self.crash(sim, victim)],
+            Kind::OtherBuild => {
+                let victims = [vec![victim], self.rng.some(30, sim.shape.servers())].concat();
+                victims.iter().for_each(|server| upgrade::install_other_build(sim, *server));
+                victims.into_iter().map(Undo::Start).collect()
+            }
+            Kind::Finish => {
+                self.is_finishing = true;
+                upgrade::begin_to_finish(sim);
+                Vec::new()
+            }
         };
         self.done += 1;
         let undos: Vec<_> = undos.into_iter().map(|undo| (until + self.rng.millis(0..200), undo)).collect();
@@ -496,6 +517,8 @@ pub enum Faults {
     Handovers,
     /// As `any`, and disks are nearly full, or checkpoints late, for a while.
     FullDisks,
+    /// As `any`, while servers move between this build and that of the made-up next level. At some time the level is raised.
+    Upgrades,
 }
 
 #[cfg(test)]

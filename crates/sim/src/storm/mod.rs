@@ -8,6 +8,7 @@ mod healed;
 mod injector;
 mod load;
 mod restore;
+mod upgrade;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -84,6 +85,10 @@ fn storm_with_audit(seed: u64, faults: Faults, detail: Detail, audit: fn(&mut Si
         };
         let after_healing = ended.and_then(|()| healed::recover(&mut sim)).and_then(|recovery| {
             report.recovery = recovery;
+            if faults == Faults::Upgrades {
+                upgrade::finish(&mut sim)?;
+                healed::recover(&mut sim)?;
+            }
             healed::sustain_saves(&mut sim)
                 // This comes before the audit, whose reads would make members fetch what they lack.
                 .and_then(|()| healed::finish_backfill(&mut sim))
@@ -161,10 +166,11 @@ fn maybe_limit_history(sim: &mut Sim, rng: &mut SeededRng) {
 /// Starts bursts of load and faults at random times, until there have been enough of both.
 fn run_load_and_faults(sim: &mut Sim, faults: Faults, rng: &mut SeededRng) -> (FaultInjector, Load) {
     let length = rng.millis(3_000..8_000) * rng.pick(&[1, 1, 1, 3]);
+    let least_faults = if faults == Faults::Upgrades { 8 } else { 1 };
     let (mut load, mut injector) = (Load::new(sim, rng.fork()), FaultInjector::new(sim, faults, rng.fork()));
     let (mut next_burst, mut next_fault) = (sim.now(), sim.now() + rng.millis(0..500));
     let (burst_gap, fault_gap) = (length / 20, length / rng.within(2..12) as u32);
-    while load.updates < UPDATES || injector.done == 0 {
+    while load.updates < UPDATES || injector.done < least_faults {
         let next = injector.next_undo().into_iter().chain([next_burst, next_fault]).min();
         sim.run_for(next.unwrap_or_default().saturating_sub(sim.now()));
         injector.undo_due(sim);

@@ -36,7 +36,7 @@ impl Sim {
                 me: server,
                 identity: key("identity", server.0),
                 directory: Arc::clone(&self.directory),
-                verifier: super::new_verifier(),
+                verifier: super::new_verifier().at_level(host.build),
                 disk: Arc::new(host.disk.clone()),
                 uplink: keel_machine::Uplink::new(host.tcp_feedback.clone()),
                 entropy: host.rng.hash(),
@@ -433,7 +433,7 @@ impl Sim {
 }
 
 impl Sim {
-    fn all_hosts_of(&self, server: ServerId) -> Vec<usize> {
+    pub(super) fn all_hosts_of(&self, server: ServerId) -> Vec<usize> {
         let (first, twin) = self.hosts_of(server);
         twin.into_iter().chain([first]).collect()
     }

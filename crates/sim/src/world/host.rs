@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_adversary::Adversary;
 use keel_machine::{Instant, Now, TcpFeedback};
-use keel_proof::{ServerId, Time};
+use keel_proof::{Ruleset, ServerId, Time};
 
 use super::Node;
 use super::process::{Process, Task};
@@ -21,6 +21,8 @@ pub struct Host {
     /// Twins start with equal generators, so they act alike for as long as they get the same messages.
     pub rng: SeededRng,
     pub skew_ms: i64,
+    /// The level of the build that its next process runs.
+    pub build: Ruleset,
     pub process: Option<Process>,
     /// Rises each time that the process stops, so that the tasks which a dead process scheduled are skipped.
     pub run: u32,
@@ -58,6 +60,7 @@ impl Host {
             adversary,
             rng,
             skew_ms: 0,
+            build: Ruleset::NEWEST,
             process: None,
             run: 0,
             started,

@@ -1,5 +1,6 @@
 //! The simulated cluster, and the loop that runs it: take the next event, and schedule the events that it causes.
 
+mod builds;
 mod confirm_members;
 mod copies;
 mod event_queue;
@@ -143,6 +144,7 @@ impl Sim {
         let is_primary = || self.directory.primaries().any(|it| Peer::Server(it.id) == to);
         match (from, to, Part::handling(&message, is_primary), message) {
             (_, Peer::Server(server), Some(part), message) => {
+                self.violations.extend(self.check_decodable(sender, server, &message).err());
                 let hears = |host: &usize| self.hosts[*host].hears(sender, side);
                 let (first, twin) = self.hosts_of(server);
                 let (first, twin) = (Some(first).filter(hears), twin.filter(hears));

@@ -11,6 +11,7 @@ mod fetches;
 mod full_disks;
 mod lapses;
 mod leavers;
+mod levels;
 mod long_absences;
 mod lost_bytes;
 mod lost_moves;

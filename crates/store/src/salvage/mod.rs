@@ -62,7 +62,7 @@ impl Remains {
     /// in a copy under `scratch`, since its library writes to whatever it opens.
     pub fn open(data: &Path, content: &[PathBuf], scratch: &Path) -> Result<Self, Error> {
         let at = |error| Error::at(data, error);
-        format::check(data).map_err(at)?;
+        format::check(data, keel_proof::Ruleset::NEWEST).map_err(at)?;
         let _lock = device::if_found(File::open(data.join("lock"))).map_err(at)?;
         if let Some(Err(TryLockError::WouldBlock)) = _lock.as_ref().map(File::try_lock_shared) {
             return Err(Error::InUse(data.into()));

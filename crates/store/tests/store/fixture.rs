@@ -137,6 +137,7 @@ pub fn certify_as(
         era: committee.era,
         ruleset: keel_proof::Ruleset::NEWEST,
         term: Default::default(),
+        tail: Default::default(),
     };
     amend(&mut header);
     let statement = committee.statement(Claim::Vote(Phase::Commit, header.vote_target(View(0))));

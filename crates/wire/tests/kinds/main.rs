@@ -1,8 +1,8 @@
 //! Every kind of message, and every kind of record that messages and the Merkle map carry, against the length and
 //! hash in `pinned.txt`. A variant without a sample fails too.
 //!
-//! If a line changes, this version cannot talk to the last, or read its disks: raise `VERSION`, and for a
-//! record the data folder's format, along with the line.
+//! If a released line changes, this version cannot talk to the last, or read its disks. Add a variant instead, and send
+//! it only at the next level.
 
 mod messages;
 mod records;

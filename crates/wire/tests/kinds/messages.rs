@@ -107,6 +107,7 @@ fn to_ring(pins: &mut Pins) {
         ToMember::GetPast(keel_proof::state::Mark { term: keel_proof::Term(7), height: HEIGHT }),
         ToMember::Past { certificate: certificate(), proof: Proof(vec![blob()]) },
         ToMember::Doubt(VIEW),
+        ToMember::MadeUp,
     ]);
 }
 

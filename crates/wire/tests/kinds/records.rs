@@ -168,6 +168,8 @@ fn requests(pins: &mut Pins) {
             serial: 2,
             want: lease::Want::End,
         })),
+        Op::RaiseLevel(proven_order()),
+        Op::MadeUp,
     ]);
     pins.variants([lease::LeaseKind::Exclusive, lease::LeaseKind::Shared]);
     pins.variants([lease::Want::Take, lease::Want::Renew, lease::Want::End]);
@@ -390,6 +392,9 @@ fn extensions(pins: &mut Pins) {
     let (ruleset, era) = (Ruleset::SECOND, Era(5));
     pins.line("Header+", &Header { ruleset, era, term: Term(6), ..header() });
     pins.line("Committee+", &Committee { ruleset, era, ..committee() });
+    let (level, tail) = (Ruleset(4), keel_proof::Tail::new([8, 9]));
+    pins.line("Header++", &Header { ruleset: level, tail: tail.clone(), ..header() });
+    pins.line("Committee++", &Committee { ruleset: level, tail, ..committee() });
     pins.line("Record::Project+", &Record::Project(restored_project()));
     pins.line("RingPlan+", &RingPlan { ruleset, ..plan() });
     let (request, content, stack) = (RequestId(HASH), Some(CONTENT), StackInfo::default());
@@ -497,6 +502,7 @@ fn state(pins: &mut Pins) {
         Leased(lease::Rival::File),
         Lapsed,
         TooManyLeases,
+        Later(7),
     ]);
 }
 
@@ -536,6 +542,7 @@ fn administration(pins: &mut Pins) {
             sponsor: Some(USER),
             sites: [(USER, USER)].into(),
         }),
+        Record::Turn(keel_proof::catalog::Turn { holder: USER, servers: [SERVER].into(), until: TIME }),
     ]);
     let to = vec![NextMember { server: SERVER, site: SITE, identity: USER }];
     pins.variants([
@@ -579,6 +586,7 @@ fn administration(pins: &mut Pins) {
                 members: committee().members,
             },
         },
+        Command::RaiseLevel(Ruleset(4)),
     ]);
     pins.structure(keel_proof::Anchor { epoch: keel_proof::Epoch(3), digest: HASH });
     pins.structure(RegisteredProject {

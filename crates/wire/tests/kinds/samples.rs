@@ -87,6 +87,7 @@ pub fn header() -> Header {
         era: Default::default(),
         ruleset: keel_proof::Ruleset::FIRST,
         term: Default::default(),
+        tail: Default::default(),
     }
 }
 
@@ -119,6 +120,7 @@ pub fn committee() -> Committee {
         members,
         era: Default::default(),
         ruleset: keel_proof::Ruleset::FIRST,
+        tail: Default::default(),
     }
 }
 
@@ -298,6 +300,8 @@ pub fn holdings() -> Holdings {
     };
     Holdings {
         set_aside: 1,
+        level: Ruleset::FOURTH,
+        old_clients: vec![USER],
         clock: TIME,
         space: Some(Space { free: 3, total: 4 }),
         fullest_disk: Some(Space { free: 1, total: 2 }),

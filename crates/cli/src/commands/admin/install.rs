@@ -422,7 +422,8 @@ fn missing_rings(old: &Directory, wanted: &Numbered, survey: &Survey) -> Vec<Rin
     let Hash([a, b, c, d, ..]) = Hash::of("keel/new-rings/1", &(era, &missing));
     let last = old.rings.keys().max().map_or(0, |last| last.0);
     let ids = (last + 1 + u64::from(u32::from_be_bytes([a, b, c, d]) % LONGEST_LEAP)..).map(RingId);
-    ids.zip(missing).map(|(ring, plan)| RingPlan { ring, appointment: old.appointment(), ..plan }).collect()
+    let (appointment, ruleset) = (old.appointment(), old.level());
+    ids.zip(missing).map(|(ring, plan)| RingPlan { ring, appointment, ruleset, ..plan }).collect()
 }
 
 pub async fn remove(admin_ctx: &mut AdminCtx, args: &Remove) -> Result<()> {

@@ -34,6 +34,7 @@ mod split;
 mod status;
 mod targets;
 mod unit;
+mod upgrade;
 mod users;
 mod words;
 
@@ -72,6 +73,8 @@ pub enum Job {
     Add(install::Files),
     Remove(install::Remove),
     OkToStop(ok_to_stop::Args),
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     Targets(targets::Args),
     Invite(users::Invite),
     /// List everyone who is enrolled.
@@ -125,6 +128,7 @@ async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<E
         Job::Add(args) => install::add(&mut admin_ctx().await?, args).await,
         Job::Remove(args) => install::remove(&mut admin_ctx().await?, args).await,
         Job::OkToStop(args) => return ok_to_stop::run(&admin_ctx().await?, args).await,
+        Job::Upgrade(command) => return upgrade::run(&mut admin_ctx().await?, command).await,
         Job::Targets(args) => targets::run(&admin_ctx().await?, args),
         Job::Invite(args) => users::invite(&admin_ctx().await?, args).await,
         Job::Users => users::list(&admin_ctx().await?).await,

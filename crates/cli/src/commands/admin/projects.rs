@@ -123,7 +123,7 @@ pub async fn set_quota(admin_ctx: &AdminCtx, args: &SetQuota) -> Result<()> {
 
 /// A user with an administrator's key. Servers show a project's size only to such a user, and to the project's
 /// members.
-fn administrator(admin_ctx: &AdminCtx) -> Result<User> {
+pub fn administrator(admin_ctx: &AdminCtx) -> Result<User> {
     let user = &admin_ctx.user_ctx.user;
     match admin_ctx.keyring.administrator() {
         Some(key) if key.public() == user.key() => Ok(user.clone()),

@@ -297,6 +297,6 @@ pub async fn retire_administrators(admin_ctx: &AdminCtx) -> Result<()> {
     admin_ctx.user_ctx.remember()
 }
 
-async fn everyone(admin_ctx: &AdminCtx) -> Result<Vec<User>> {
+pub async fn everyone(admin_ctx: &AdminCtx) -> Result<Vec<User>> {
     Ok(admin_ctx.user_ctx.user.client().users(Recency::Fresh).await?)
 }

@@ -74,6 +74,11 @@ fn command(directory: &Directory, command: &Command) -> String {
             ring(directory, *id),
             era.0
         ),
+        Command::RaiseLevel(level) => {
+            format!(
+                "raise the cluster to level {level} for good, so that no server can go back to an earlier release"
+            )
+        }
         Command::Fence { ring: id, epoch } => {
             format!("{}: stop epoch {epoch} for good", ring(directory, *id))
         }
@@ -219,6 +224,7 @@ pub fn record(directory: &Directory, record: &Record) -> String {
         Record::PolicyOrder(_)
         | Record::Decision(_)
         | Record::Reconciled(_)
+        | Record::Turn(_)
         | Record::Announcement(_)
         | Record::Rotation { .. }
         | Record::Removal(_) => "write a record that the catalog refuses".into(),

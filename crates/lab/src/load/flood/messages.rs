@@ -295,6 +295,7 @@ impl Messages {
             era: Default::default(),
             ruleset: keel_proof::Ruleset::NEWEST,
             term: Default::default(),
+            tail: Default::default(),
         }
     }
 

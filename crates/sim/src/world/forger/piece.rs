@@ -135,6 +135,7 @@ kinds! {
         Complain(view),
         Doubt(view),
         Starved,
+        MadeUp,
         ViewChange { signed, lock },
         NewView(new_view),
         Fetch { header, above },
