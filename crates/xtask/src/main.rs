@@ -89,8 +89,8 @@ enum Task {
     },
     /// Build `keel` and `keel-lab` for release, guided by a profile of the lab's load, in target/tuned.
     Tuned,
-    /// Build a stripped binary in that way, and pack it as a tarball, a Debian package and a Python wheel, in target/packages.
-    Dist,
+    /// Build a tarball, a Debian package, an RPM and the Python wheels, in target/packages. Anyone gets the same bytes.
+    Dist(dist::Args),
     /// Repeat the benchmarks that fit one machine, and draw their plots. It takes about 15 minutes, 32 cores and root.
     Bench(bench::Args),
     /// Run the simulator: `--seeds N` for many seeds, or `--seed S` to replay one.
@@ -136,7 +136,7 @@ fn perform(Arguments { built, task }: Arguments) -> anyhow::Result<()> {
         Task::Bugs { ids } => build().and_then(|()| python::show_bugs(&ids)),
         Task::Bench(args) => bench::command(&args),
         Task::Tuned => tuned::make(),
-        Task::Dist => dist::make(),
+        Task::Dist(args) => dist::make(&args),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
         Task::Mutants { names, jobs } => mutants::try_all(&names, jobs),
     }

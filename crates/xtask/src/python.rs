@@ -39,6 +39,13 @@ pub fn paste_manual(arguments: &[String]) -> Result<()> {
     run(pytest_with(prepare("s3")?, "crates/xtask/tests/manual")?.args(arguments))
 }
 
+/// Pastes one page of the manual, with the `keel` in this folder.
+pub fn paste_with(programs: PathBuf, page: &str) -> Result<()> {
+    let tools = prepare("s3")?;
+    let mut pytest = pytest_with(tools.clone(), "crates/xtask/tests/manual")?;
+    run(pytest.args(["-k", page]).env("PATH", path_with([programs, tools])?))
+}
+
 /// Runs the scripts of these open bugs and prints their output, or runs those of all.
 pub fn show_bugs(ids: &[String]) -> Result<()> {
     use system::*;

@@ -37,9 +37,10 @@ pub fn lay_out() -> Result<PathBuf> {
 
 /// Installs the wheel outside the checkout, from a built file and from a git URL, and saves and reads a file with each.
 pub fn test_installs() -> Result<()> {
-    dist::make()?;
+    dist::make(&dist::Args::default())?;
+    dist::trial::paste_tutorial(&tools::folder("packages")?)?;
     let files = fs::read_dir(tools::folder("packages")?)?.filter_map(|entry| Some(entry.ok()?.path()));
-    let wheel = { files }.find(|file| file.extension().is_some_and(|it| it == "whl"));
+    let wheel = { files }.find(|file| file.file_name().is_some_and(|it| it.to_string_lossy().starts_with("keel_store-")));
     let url = format!("git+file://{}", root().canonicalize()?.display());
     [wheel.context("no wheel was built")?, url.into()]
         .iter()

@@ -27,6 +27,7 @@ pub const NFT: Program = Program("nft", "nftables");
 pub const NPM: Program = Program("npm", "npm");
 pub const NTFS: Program = Program("mkntfs", "ntfs-3g");
 pub const PGREP: Program = Program("pgrep", "procps");
+pub const RPM: Program = Program("rpmbuild", "rpm");
 pub const SCRIPT: Program = Program("script", "bsdutils");
 pub const SHELLCHECK: Program = Program("shellcheck", "shellcheck");
 pub const SOCAT: Program = Program("socat", "socat");

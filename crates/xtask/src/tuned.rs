@@ -1,4 +1,4 @@
-//! Profile-guided builds: `cargo xtask tuned`, and the binary that the packages hold.
+//! `cargo xtask tuned`: a profile-guided build.
 //!
 //! A first build counts its branches while the lab loads it. The second is optimised by those counts.
 //! journal/a-guided-build.md has the gain.
@@ -28,66 +28,41 @@ const NO_VALUES: &str = "-Cllvm-args=-disable-vp";
 const COUNTING: [&str; 4] =
     ["-Cprofile-generate", "-Cllvm-args=-runtime-counter-relocation", NO_VALUES, "-Clinker=cc"];
 
-/// How to build. ⚠ Counts are filed by symbol, and those change with Cargo's profile, target and choice of
-/// programs. So both builds share these, or the compiler would silently ignore the counts.
-pub enum Recipe<'a> {
-    /// The release profile, for this machine.
-    Local,
-    /// Stripped, and linked by Zig against an older C library than this machine's. `zig` is the folder of its tools.
-    Packaged { zig: &'a Path, glibc: &'a str },
-}
-
 pub fn make() -> Result<()> {
-    Recipe::Local.build(&tools::empty_folder(tools::folder("tuned")?)?)?;
+    let (merger, out) = (llvm_profdata()?, tools::empty_folder(tools::folder("tuned")?)?);
+    let work = tools::empty_folder(out.join("tuning"))?;
+    let counting = compile(&work, &COUNTING)?;
+    let (counts, profile) = (work.join("counts"), work.join("merged.profdata"));
+    for arguments in TRAINING {
+        let mut lab = Command::new(counting.join("keel-lab"));
+        lab.args(arguments.split(' ')).arg("--out").arg(work.join("run")).stdout(Stdio::null());
+        run(lab.env("LLVM_PROFILE_FILE", counts.join("%c%p.profraw")))?;
+    }
+    run(Command::new(merger).arg("merge").arg("--output").arg(&profile).arg(&counts))?;
+    let guidance = format!("-Cprofile-use={}", profile.display());
+    let guided = compile(&work, &[&guidance, NO_VALUES])?;
+    require_same_symbols(&guided)?;
+    for program in PROGRAMS {
+        fs::rename(guided.join(program), out.join(program))?;
+    }
+    fs::remove_dir_all(work)?;
     println!("keel and keel-lab are in target/tuned.");
     Ok(())
 }
 
-impl Recipe<'_> {
-    /// Leaves `keel` and `keel-lab` in `out`.
-    pub fn build(&self, out: &Path) -> Result<()> {
-        let merger = llvm_profdata()?;
-        let work = tools::empty_folder(out.join("tuning"))?;
-        let counting = self.compile(&work, &COUNTING)?;
-        let (counts, profile) = (work.join("counts"), work.join("merged.profdata"));
-        for arguments in TRAINING {
-            let mut lab = Command::new(counting.join("keel-lab"));
-            lab.args(arguments.split(' ')).arg("--out").arg(work.join("run")).stdout(Stdio::null());
-            run(lab.env("LLVM_PROFILE_FILE", counts.join("%c%p.profraw")))?;
-        }
-        run(Command::new(merger).arg("merge").arg("--output").arg(&profile).arg(&counts))?;
-        let guidance = format!("-Cprofile-use={}", profile.display());
-        let guided = self.compile(&work, &[&guidance, NO_VALUES])?;
-        require_same_symbols(&guided)?;
-        for program in PROGRAMS {
-            fs::rename(guided.join(program), out.join(program))?;
-        }
-        Ok(fs::remove_dir_all(work)?)
-    }
-
-    /// Returns the folder of the programs.
-    fn compile(&self, work: &Path, flags: &[&str]) -> Result<PathBuf> {
-        let host = format!("{ARCH}-unknown-linux-gnu");
-        let (mut cargo, profile) = match self {
-            Self::Local => {
-                let mut cargo = cargo_command();
-                cargo.args(["build", "--target", &host]);
-                (cargo, "release")
-            }
-            Self::Packaged { zig, glibc } => {
-                let mut cargo = Command::new(zig.join("cargo-zigbuild"));
-                cargo.args(["zigbuild", "--target", &format!("{host}.{glibc}")]);
-                cargo.env("PATH", tools::path_with([zig.to_path_buf()])?);
-                (cargo, "dist")
-            }
-        };
-        cargo.args("--locked --package keel-cli --package keel-lab".split(' '));
-        cargo.args(["--profile", profile, "--target-dir"]).arg(work);
-        // Unlike RUSTFLAGS, this adds to the flags in .cargo/config.toml.
-        cargo.arg("--config").arg(format!("target.'cfg(all())'.rustflags={}", serde_json::to_string(flags)?));
-        run(cargo.args(PROGRAMS.into_iter().flat_map(|program| ["--bin", program])))?;
-        Ok(work.join(host).join(profile))
-    }
+/// Returns the folder of the programs.
+///
+/// ⚠ Counts are filed by symbol, and those change with Cargo's profile, target and choice of programs. So both builds share
+/// these, or the compiler would silently ignore the counts.
+fn compile(work: &Path, flags: &[&str]) -> Result<PathBuf> {
+    let (host, mut cargo) = (format!("{ARCH}-unknown-linux-gnu"), cargo_command());
+    cargo.args(["build", "--target", &host]);
+    cargo.args("--locked --package keel-cli --package keel-lab".split(' '));
+    cargo.args(["--profile", "release", "--target-dir"]).arg(work);
+    // Unlike RUSTFLAGS, this adds to the flags in .cargo/config.toml.
+    cargo.arg("--config").arg(format!("target.'cfg(all())'.rustflags={}", serde_json::to_string(flags)?));
+    run(cargo.args(PROGRAMS.into_iter().flat_map(|program| ["--bin", program])))?;
+    Ok(work.join(host).join("release"))
 }
 
 /// Each build has left a library of the server. Its object's name has the id from which its symbols are made.
