@@ -188,24 +188,29 @@ impl Operator<Remote> {
         Ok(())
     }
 
-    /// Makes an invitation, which ends the name's earlier one.
+    /// Makes an invitation for each name, which ends the name's earlier one. The administrators sign once for all.
     pub async fn invite(
         &self,
         authority: &dyn Authority,
-        name: &str,
+        names: &[String],
         expires: Time,
-    ) -> Result<Invite, Error> {
-        let (ticket, appointment) = (keel_net::random_key(), self.directory.appointment());
-        let new = Invitation {
-            ticket: ticket.public(),
-            name: name.to_owned(),
-            expires,
-            inviter: None,
-            appointment,
-        };
-        let old = self.user().invitation(name).await?.map(|it| Record::Invitation(it.into()));
-        self.amend(authority, vec![Amendment { old, new: Record::Invitation(new.into()) }]).await?;
-        Ok(Invite::new(self.user().client(), name, &ticket))
+    ) -> Result<Vec<Invite>, Error> {
+        let tickets = Vec::from_iter(names.iter().map(|_| keel_net::random_key()));
+        let earlier = try_join_all(names.iter().map(|name| self.user().invitation(name))).await?;
+        let mut amendments = Vec::new();
+        for ((name, ticket), old) in names.iter().zip(&tickets).zip(earlier) {
+            let new = Invitation {
+                ticket: ticket.public(),
+                name: name.clone(),
+                expires,
+                inviter: None,
+                appointment: self.directory.appointment(),
+            };
+            let old = old.map(|it| Record::Invitation(it.into()));
+            amendments.push(Amendment { old, new: Record::Invitation(new.into()) });
+        }
+        self.amend(authority, amendments).await?;
+        Ok(names.iter().zip(&tickets).map(|(name, it)| Invite::new(self.user().client(), name, it)).collect())
     }
 
     /// Tells every ring of the catalog's present administrators, and returns the rings that did not answer. The

@@ -40,7 +40,7 @@ pub use handle::{guards_fit, moves_that_fit};
 pub use leases::{MOUNT_LABEL, is_lease, is_named_like_a_lease};
 pub use private::{Fingerprint, Holder, PrivacyError, Role};
 pub use profile::{HOME_VARIABLE, Profile};
-pub use text::{are_twins, folded_name, is_plain_path, printable, tidy_name};
+pub use text::{folded_name, is_plain_path, printable, tidy_name};
 pub use ticket::Ticket;
 
 /// What the fuzzers call. It is no part of this crate's interface.

@@ -20,12 +20,7 @@ pub fn tidy_name(name: &str) -> String {
     Vec::from_iter(ComposingNormalizerBorrowed::new_nfc().normalize(name).split_whitespace()).join(" ")
 }
 
-/// Whether people would take these for one name: they differ at most in case, spaces or Unicode form.
-pub fn are_twins(one: &str, other: &str) -> bool {
-    folded_name(one) == folded_name(other)
-}
-
-/// What two names have in common if they [are twins](are_twins).
+/// People would take two names for one if this is equal: they differ at most in case, spaces or Unicode form.
 pub fn folded_name(name: &str) -> String {
     tidy_name(&ComposingNormalizerBorrowed::new_nfkc().normalize(name)).to_lowercase()
 }

@@ -1,8 +1,9 @@
 //! Groups, such as labs, and what their managers do.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_client::{Error as Cause, Identity, Recency, are_twins, printable, tidy_name};
+use keel_client::{Error as Cause, Identity, Recency, folded_name, printable, tidy_name};
 use keel_proof::catalog::Invitation;
 use keel_proof::group::{self, INVITATION_LIFETIME, Membership};
 use keel_proof::{EpochChange, PublicKey, Refusal, SecretKey, Time};
@@ -70,20 +71,26 @@ impl Keel {
         Ok(open)
     }
 
-    /// Refuses a name that people could not tell from that of another user, enrolled or invited. An owner who shares with
-    /// one would mean the other. Returns whether a user has this very name.
-    pub async fn refuse_twin(&self, name: &str) -> Result<bool> {
+    /// Refuses names that people could not tell from each other, or from that of another user, enrolled or invited. An owner
+    /// who shares with one would mean the other. Returns those that are the very names of enrolled users.
+    pub async fn refuse_twins(&self, names: &[String]) -> Result<Vec<String>> {
         let user = &self.0.user;
-        let (enrolled, invited) =
+        let (users, invited) =
             tokio::try_join!(user.client().users(Recency::Fresh), user.open_invitations(Recency::Fresh))?;
-        let enrolled = Vec::from_iter(enrolled.iter().filter(|user| !user.revoked).map(|user| &*user.name));
-        let mut others = enrolled.iter().copied().chain(invited.iter().map(|invitation| &*invitation.name));
-        match others.find(|other| *other != name && are_twins(other, name)) {
-            Some(twin) => Err(Error::usage(format!(
-                "{twin:?} is enrolled or invited already, and people would take {name:?} for the same name; choose another"
-            ))),
-            None => Ok(enrolled.contains(&name)),
+        let enrolled = BTreeSet::from_iter(users.iter().filter(|user| !user.revoked).map(|user| &user.name));
+        let mut alike = BTreeMap::<String, Vec<&String>>::new();
+        for name in enrolled.iter().copied().chain(invited.iter().map(|it| &it.name)).chain(names) {
+            alike.entry(folded_name(name)).or_default().push(name);
         }
+        for name in names {
+            if let Some(twin) = alike[&folded_name(name)].iter().find(|other| **other != name) {
+                let place = if names.contains(twin) { "in the list" } else { "enrolled or invited already" };
+                return Err(Error::usage(format!(
+                    "{twin:?} is {place}, and people would take {name:?} for the same name; choose another"
+                )));
+            }
+        }
+        Ok(names.iter().filter(|name| enrolled.contains(name)).cloned().collect())
     }
 }
 
@@ -164,20 +171,22 @@ impl Group {
     }
 
     /// The name under which a new user would be enrolled. It fails if that cannot be invited for so long.
-    pub async fn name_to_invite(&self, name: &str, valid: Duration) -> Result<String> {
+    pub async fn names_to_invite(&self, names: &[String], valid: Duration) -> Result<Vec<String>> {
         let suffix = format!("@{}", self.record.name);
-        let name = format!("{}{suffix}", tidy_name(name).trim_end_matches(&suffix));
+        let whole = names.iter().map(|name| format!("{}{suffix}", tidy_name(name).trim_end_matches(&suffix)));
+        let names = Vec::from_iter(BTreeSet::from_iter(whole));
         if valid >= INVITATION_LIFETIME {
             return Err(Error::invalid("a manager's invitation must be valid for less than 30 days"));
         }
-        if self.keel.refuse_twin(&name).await? {
-            let why = format!("{name} is enrolled already; choose another name, or use `keel group add`");
+        let enrolled = self.keel.refuse_twins(&names).await?.join(", ");
+        if !enrolled.is_empty() {
+            let why = format!("{enrolled} is enrolled already; choose another name, or use `keel group add`");
             return Err(Error::usage(why));
         }
-        Ok(name)
+        Ok(names)
     }
 
-    /// Invites a new user under a [checked name](Self::name_to_invite). Only a manager may.
+    /// Invites a new user under a [checked name](Self::names_to_invite). Only a manager may.
     pub async fn invite(&self, name: String, expires: Time) -> Result<Invited> {
         let user = &self.keel.0.user;
         let ticket = keel_net::random_key();

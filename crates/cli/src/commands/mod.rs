@@ -4,6 +4,7 @@ pub mod admin;
 pub mod demo;
 mod files;
 mod gateway;
+mod invitees;
 mod job_signals;
 pub mod mount;
 pub mod run;

@@ -70,8 +70,7 @@ fn check_turns(cluster: &Installation) {
 #[test]
 fn sites_roll_forward_back_and_forward_and_the_clients_of_the_level_before_go_on() {
     let mut cluster = Installation::running();
-    enrol(&cluster, &["vera"]);
-    enrol(&cluster, &["otto"]);
+    enrol(&cluster, &["vera", "otto"]);
     succeeds(&mut cluster.keel("vera", &["project", "create", "reef"]));
     fs::write(cluster.path("note"), "kept\n").unwrap();
     check_turns(&cluster);

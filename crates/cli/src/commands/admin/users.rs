@@ -1,6 +1,6 @@
 //! `keel admin invite`, `revoke`, `users`, `set-owner` and `rotate`: who may use the cluster, and who governs it.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -12,21 +12,19 @@ use serde_json::json;
 
 use super::admin_ctx::AdminCtx;
 use super::{cluster_spec, words};
+use crate::commands::invitees::Invitees;
 use crate::commands::user::address::project_name;
 use crate::commands::user::exit::{note, unavailable, usage};
 use crate::commands::user::group::invitee;
 use crate::commands::user::show::{Line, date, printable};
 use crate::commands::{files, typed};
 
-/// Write a file with which one person can run `keel login`, once. Their site is yours, or --site. An earlier invitation
+/// Write a file for each name, with which that person can run `keel login`, once. Their site is yours, or --site. An earlier invitation
 /// for that name no longer works.
 #[derive(clap::Args)]
 pub struct Invite {
-    /// What others will know them by, such as their mail address.
-    name: String,
-    /// [default: NAME.invite]
-    #[arg(long, value_name = "FILE")]
-    out: Option<PathBuf>,
+    #[command(flatten)]
+    invitees: Invitees,
     /// How long the invitation can be used.
     #[arg(long, value_name = "TIME", default_value = "7d", value_parser = typed::duration)]
     valid: Duration,
@@ -68,24 +66,34 @@ pub struct Rotate {
 }
 
 pub async fn invite(admin_ctx: &AdminCtx, args: &Invite) -> Result<()> {
-    let (name, expires) = (&tidy_name(&args.name), keel_net::now() + args.valid);
-    let taken = everyone(admin_ctx).await?.iter().any(|user| user.name == *name && !user.revoked);
-    // Other commands would mistake such a name for a group or a key.
-    if name.is_empty()
-        || name.starts_with('@')
-        || name.parse::<PublicKey>().is_ok()
-        || printable(args.name.trim()) != args.name.trim()
-    {
-        return usage(
-            "a user's name may not be empty, start with @, look like a key, or hold invisible characters",
+    let mut names = BTreeSet::new();
+    for typed in args.invitees.names()? {
+        let name = tidy_name(&typed);
+        // Other commands would mistake such a name for a group or a key.
+        if name.is_empty()
+            || name.starts_with('@')
+            || name.parse::<PublicKey>().is_ok()
+            || printable(typed.trim()) != typed.trim()
+        {
+            return usage(format!(
+                "a user's name may not be empty, start with @, look like a key, or hold invisible characters, as {typed:?} does"
+            ));
+        }
+        names.insert(name);
+    }
+    let names = Vec::from_iter(names);
+    let taken = admin_ctx.user_ctx.keel.refuse_twins(&names).await?.join(", ");
+    ensure!(taken.is_empty(), "{taken} is enrolled already; revoke that key first, or choose another name");
+    let (paths, expires) = (args.invitees.files(&names)?, keel_net::now() + args.valid);
+    let invites = admin_ctx.operator.invite(&admin_ctx.keyring, &names, expires).await?;
+    for ((name, file), invite) in names.iter().zip(paths).zip(invites) {
+        files::write(&file, &invite.to_text())?;
+        say!(
+            "Send {} to {name} privately. `keel login` takes it once, until {}.",
+            file.display(),
+            date(expires)
         );
     }
-    ensure!(!taken, "{name} is enrolled already; revoke that key first, or choose another name");
-    admin_ctx.user_ctx.keel.refuse_twin(name).await?;
-    let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
-    files::require_replaceable(&file, &[keel_admin::Invite::KIND])?;
-    files::write(&file, &admin_ctx.operator.invite(&admin_ctx.keyring, name, expires).await?.to_text())?;
-    say!("Send {} to {name} privately. `keel login` takes it once, until {}.", file.display(), date(expires));
     Ok(())
 }
 

@@ -17,6 +17,7 @@ use super::consent::{Consent, Script};
 use super::exit::usage;
 use super::show::{Line, date, printable};
 use super::user_ctx::UserCtx;
+use crate::commands::invitees::Invitees;
 use crate::commands::{files, typed};
 
 /// List groups, such as labs, and manage your own. The administrators create a group with `keel admin group`.
@@ -40,7 +41,7 @@ pub enum Command {
         #[command(flatten)]
         consent: Consent,
     },
-    /// As its manager, write a file with which one new user can run `keel login`, and join the group.
+    /// As its manager, write a file for each new user, with which she can run `keel login`, and join the group.
     #[command(after_help = "Example:
   keel group invite ocean-lab alice    enrols alice@ocean-lab")]
     Invite(Invitee),
@@ -87,11 +88,8 @@ pub struct Member {
 pub struct Invitee {
     #[arg(value_parser = group_name)]
     group: String,
-    /// Others will know them as NAME@GROUP.
-    name: String,
-    /// Where to write the invitation. By default it is `NAME@GROUP.invite`.
-    #[arg(long, value_name = "FILE")]
-    out: Option<PathBuf>,
+    #[command(flatten)]
+    invitees: Invitees,
     /// How long the invitation can be used: less than 30 days.
     #[arg(long, value_name = "TIME", default_value = "7d", value_parser = typed::duration)]
     valid: Duration,
@@ -194,18 +192,19 @@ impl Member {
 async fn invite(user_ctx: &UserCtx, args: &Invitee) -> Result<()> {
     let keel = &user_ctx.keel;
     let group = keel.group(&args.group).await?;
-    let name = group.name_to_invite(&args.name, args.valid).await?;
-    let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
-    files::require_replaceable(&file, &[Invite::KIND])?;
-    let Invited { name, ticket, expires, catalog, .. } =
-        group.invite(name, keel_net::now() + args.valid).await?;
-    files::write(&file, &Invite::of(&keel.directory(), catalog, keel.site(), &name, &ticket).to_text())?;
-    let file = file.display().to_string();
-    let expires = date(expires);
-    user_ctx.show([Line {
-        text: format!("Send {file} to {name} privately. `keel login` takes it once, until {expires}, and tells her that your group can end her devices."),
-        json: json!({ "name": name, "file": file, "expires": expires }),
-    }])
+    let names = group.names_to_invite(&args.invitees.names()?, args.valid).await?;
+    for (file, name) in args.invitees.files(&names)?.into_iter().zip(names) {
+        let Invited { name, ticket, expires, catalog, .. } =
+            group.invite(name, keel_net::now() + args.valid).await?;
+        files::write(&file, &Invite::of(&keel.directory(), catalog, keel.site(), &name, &ticket).to_text())?;
+        let file = file.display().to_string();
+        let expires = date(expires);
+        user_ctx.show([Line {
+            text: format!("Send {file} to {name} privately. `keel login` takes it once, until {expires}, and tells her that your group can end her devices."),
+            json: json!({ "name": name, "file": file, "expires": expires }),
+        }])?;
+    }
+    Ok(())
 }
 
 async fn charter(user_ctx: &UserCtx, args: &Chartered) -> Result<()> {
