@@ -1,89 +1,62 @@
 # Tests of alerts.yml. Run them with `promtool test rules deploy/alerts.test.yml`.
 rule_files: [alerts.yml]
 tests:
-  - name: a lying member and lying secondaries do not hide a stop
+  - name: a stopped ring pages, whatever a server says
+    interval: 1m
     input_series:
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m0"}', values: '60' }
-      - { series: 'keel_ring_voting{ring="1",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m1"}', values: '60' }
-      - { series: 'keel_ring_voting{ring="1",instance="m1"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m2"}', values: '60' }
-      - { series: 'keel_ring_voting{ring="1",instance="m2"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m3"}', values: '0' }
-      - { series: 'keel_ring_voting{ring="1",instance="m3"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="s0"}', values: '0' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="s1"}', values: '0' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="s2"}', values: '0' }
-    alert_rule_test: &stopped
+      - { series: 'keel_status_ring_saving{job="keel-status",ring="1"}', values: '0x20' }
+      - { series: 'keel_status_ring_spare{job="keel-status",ring="1"}', values: '-1x20' }
+      - { series: 'keel_status_ring_saving{job="keel-status",ring="2"}', values: '1x20' }
+      - { series: 'keel_status_ring_saving{job="keel",ring="1",instance="liar"}', values: '1x20' }
+    alert_rule_test:
       - alertname: KeelRingNotSaving
+        eval_time: 2m
         exp_alerts:
           - exp_labels: { severity: page, ring: "1" }
-            exp_annotations: { summary: "Too few members of ring 1 have a recent header. Run `keel status`." }
-  - name: nor does a liar while half of the members are down
+            exp_annotations: { summary: "Ring 1 saves nothing, or this site cannot reach it. Run `keel status`." }
+      - { alertname: KeelRingAtRisk, eval_time: 20m, exp_alerts: [] }
+  - name: the site's one member is full, lags and lies, and nothing pages
+    interval: 1m
     input_series:
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m0"}', values: '60' }
-      - { series: 'keel_ring_voting{ring="1",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m1"}', values: '0' }
-      - { series: 'keel_ring_voting{ring="1",instance="m1"}', values: '1' }
-    alert_rule_test: *stopped
-  - name: nor do two liars among seven, while three members are down
+      - { series: 'keel_status_age_seconds{job="keel-status"}', values: '9x20' }
+      - { series: 'keel_status_ring_saving{job="keel-status",ring="1"}', values: '1x20' }
+      - { series: 'keel_status_ring_spare{job="keel-status",ring="1"}', values: '0x20' }
+      - { series: 'keel_ring_out_of_space{job="keel",ring="1",instance="primary"}', values: '1x20' }
+      - { series: 'keel_ring_head_age_seconds{job="keel",ring="1",instance="primary"}', values: '60x20' }
+      - { series: 'keel_ring_lacking_versions{job="keel",ring="1",instance="primary"}', values: '1x20' }
+      - { series: 'keel_status_ring_saving{job="keel",ring="3",instance="primary"}', values: '0x20' }
+      - { series: 'keel_status_ring_liars{job="keel",ring="1",instance="primary"}', values: '0+1x20' }
+      - { series: 'up{job="keel",instance="primary"}', values: '0x20' }
+    promql_expr_test:
+      - { expr: 'ALERTS{severity="page"}', eval_time: 20m, exp_samples: [] }
+  - name: a ring that saves pages if too few of its members count, or one is caught lying
+    interval: 1m
     input_series:
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m0"}', values: '60' }
-      - { series: 'keel_ring_voting{ring="1",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m1"}', values: '60' }
-      - { series: 'keel_ring_voting{ring="1",instance="m1"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m2"}', values: '0' }
-      - { series: 'keel_ring_voting{ring="1",instance="m2"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m3"}', values: '-1' }
-      - { series: 'keel_ring_voting{ring="1",instance="m3"}', values: '1' }
-    alert_rule_test: *stopped
-  - name: a liar counts once, however many samples it makes up
+      - { series: 'keel_status_ring_saving{job="keel-status",ring="1"}', values: '1x20' }
+      - { series: 'keel_status_ring_spare{job="keel-status",ring="1"}', values: '-1x20' }
+      - { series: 'keel_status_ring_liars{job="keel-status",ring="1"}', values: '0x9 1x10' }
+    alert_rule_test:
+      - alertname: KeelRingAtRisk
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: page, ring: "1" }
+            exp_annotations: { summary: "No quorum of ring 1 has room and all its content. Run `keel status`." }
+      - alertname: KeelMemberLied
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: page, ring: "1" }
+            exp_annotations: { summary: "A member of ring 1 signed two headers. Run `keel admin evidence list`." }
+  - name: a look that hangs pages, and no server can stand in for it
+    interval: 1m
     input_series:
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m0"}', values: '60' }
-      - { series: 'keel_ring_voting{ring="1",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m1"}', values: '0' }
-      - { series: 'keel_ring_voting{ring="1",instance="m1"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m1",copy="1"}', values: '0' }
-      - { series: 'keel_ring_voting{ring="1",instance="m1",copy="1"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m1",copy="2"}', values: '0' }
-      - { series: 'keel_ring_voting{ring="1",instance="m1",copy="2"}', values: '1' }
-    alert_rule_test: *stopped
-  - name: secondaries tell of a stop when every member is down
-    input_series:
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="s0"}', values: '60' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="s1"}', values: '60' }
-    alert_rule_test: *stopped
-  - name: one member of four and any secondaries may lag
-    input_series:
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_voting{ring="1",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m1"}', values: '1' }
-      - { series: 'keel_ring_voting{ring="1",instance="m1"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m2"}', values: '1' }
-      - { series: 'keel_ring_voting{ring="1",instance="m2"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m3"}', values: '60' }
-      - { series: 'keel_ring_voting{ring="1",instance="m3"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="s0"}', values: '60' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="s1"}', values: '60' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="s2"}', values: '60' }
-    alert_rule_test: &saving [{ alertname: KeelRingNotSaving, exp_alerts: [] }]
-  - name: two members of seven may lag
-    input_series:
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_voting{ring="1",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m1"}', values: '1' }
-      - { series: 'keel_ring_voting{ring="1",instance="m1"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m2"}', values: '1' }
-      - { series: 'keel_ring_voting{ring="1",instance="m2"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m3"}', values: '1' }
-      - { series: 'keel_ring_voting{ring="1",instance="m3"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m4"}', values: '1' }
-      - { series: 'keel_ring_voting{ring="1",instance="m4"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m5"}', values: '60' }
-      - { series: 'keel_ring_voting{ring="1",instance="m5"}', values: '1' }
-      - { series: 'keel_ring_head_age_seconds{ring="1",instance="m6"}', values: '60' }
-      - { series: 'keel_ring_voting{ring="1",instance="m6"}', values: '1' }
-    alert_rule_test: *saving
+      - { series: 'keel_status_age_seconds{job="keel-status"}', values: '0+60x20' }
+      - { series: 'keel_status_age_seconds{job="keel",instance="liar"}', values: '1x20' }
+    alert_rule_test:
+      - alertname: KeelNobodyLooks
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "`keel status --metrics` is not running, so no alert can tell whether the rings save." }
   - name: a counter that falls does not cancel another server's failed challenge
     interval: 1m
     input_series:
@@ -106,49 +79,7 @@ tests:
       - alertname: KeelContentLacking
         eval_time: 20m
         exp_alerts:
-          - exp_labels: { severity: page, ring: "1", instance: honest }
+          - exp_labels: { severity: ticket, ring: "1", instance: honest }
             exp_annotations: { summary: "honest cannot get some content of ring 1 from any member." }
-          - exp_labels: { severity: page, ring: "1", instance: liar }
+          - exp_labels: { severity: ticket, ring: "1", instance: liar }
             exp_annotations: { summary: "liar cannot get some content of ring 1 from any member." }
-  - name: two full members of four stop a ring, and one does not
-    input_series:
-      - { series: 'keel_ring_out_of_space{ring="1",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_out_of_space{ring="1",instance="m1"}', values: '0' }
-      - { series: 'keel_ring_out_of_space{ring="1",instance="m2"}', values: '0' }
-      - { series: 'keel_ring_out_of_space{ring="1",instance="m3"}', values: '0' }
-      - { series: 'keel_ring_out_of_space{ring="2",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_out_of_space{ring="2",instance="m1"}', values: '1' }
-      - { series: 'keel_ring_out_of_space{ring="2",instance="m2"}', values: '0' }
-      - { series: 'keel_ring_out_of_space{ring="2",instance="m3"}', values: '0' }
-    alert_rule_test:
-      - alertname: KeelRingOutOfSpace
-        exp_alerts:
-          - exp_labels: { severity: page, ring: "2" }
-            exp_annotations: { summary: "Too many members of ring 2 are out of disk space. Run `keel status`." }
-  - name: a full member stops a ring of four only if another is down
-    input_series:
-      - { series: 'keel_ring_out_of_space{ring="1",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_quorum{ring="1",instance="m0"}', values: '3' }
-      - { series: 'keel_ring_out_of_space{ring="1",instance="m1"}', values: '0' }
-      - { series: 'keel_ring_quorum{ring="1",instance="m1"}', values: '3' }
-      - { series: 'keel_ring_out_of_space{ring="1",instance="m2"}', values: '0' }
-      - { series: 'keel_ring_quorum{ring="1",instance="m2"}', values: '3' }
-      - { series: 'keel_ring_out_of_space{ring="1",instance="m3"}', values: '0' }
-      - { series: 'keel_ring_quorum{ring="1",instance="m3"}', values: '3' }
-      - { series: 'keel_ring_out_of_space{ring="2",instance="m0"}', values: '1' }
-      - { series: 'keel_ring_quorum{ring="2",instance="m0"}', values: '3' }
-      - { series: 'keel_ring_out_of_space{ring="2",instance="m1"}', values: '0' }
-      - { series: 'keel_ring_quorum{ring="2",instance="m1"}', values: '3' }
-      - { series: 'keel_ring_out_of_space{ring="2",instance="m2"}', values: '0' }
-      - { series: 'keel_ring_quorum{ring="2",instance="m2"}', values: '3' }
-      - { series: 'keel_ring_out_of_space{ring="3",instance="m0"}', values: '0' }
-      - { series: 'keel_ring_quorum{ring="3",instance="m0"}', values: '3' }
-      - { series: 'keel_ring_out_of_space{ring="3",instance="m1"}', values: '0' }
-      - { series: 'keel_ring_quorum{ring="3",instance="m1"}', values: '3' }
-      - { series: 'keel_ring_out_of_space{ring="3",instance="m2"}', values: '0' }
-      - { series: 'keel_ring_quorum{ring="3",instance="m2"}', values: '3' }
-    alert_rule_test:
-      - alertname: KeelRingOutOfSpace
-        exp_alerts:
-          - exp_labels: { severity: page, ring: "2" }
-            exp_annotations: { summary: "Too many members of ring 2 are out of disk space. Run `keel status`." }

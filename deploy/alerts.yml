@@ -1,41 +1,34 @@
-# Prometheus rules for servers that are scraped as the job "keel". docs/run/runbook.md says what to do.
+# Prometheus rules for one site. docs/run/monitoring.md says what to scrape, and docs/run/runbook.md what to do.
+# Only the job "keel-status" pages: `keel status --metrics` verifies every ring, and no single server can sway it.
 # A server may report anything, so no rule lets one server's figures cancel another's. `without (alertname, severity)`
 # is there because two samples that differ only in those labels would make the whole rule fail.
 # Test a change with `promtool test rules deploy/alerts.test.yml`.
 groups:
   - name: keel
     rules:
-      # More than a third of the members that answer have no recent header, or no server has one. Only a member reports
-      # keel_ring_voting. To silence this, liars must be twice as many as the honest members that are up.
       - alert: KeelRingNotSaving
-        expr: |
-          3 * count by (ring) (group by (ring, instance) (keel_ring_head_age_seconds > 15) and on (ring, instance) keel_ring_voting)
-            > count by (ring) (group by (ring, instance) (keel_ring_head_age_seconds) and on (ring, instance) keel_ring_voting)
-          or min by (ring) (keel_ring_head_age_seconds) > 15
+        expr: max by (ring) (keel_status_ring_saving{job="keel-status"}) == 0
+        for: 1m
         labels: { severity: page }
-        annotations: { summary: "Too few members of ring {{ $labels.ring }} have a recent header. Run `keel status`." }
-      # Such members still vote for empty blocks, so the ring's headers stay recent.
-      - alert: KeelRingOutOfSpace
-        expr: |
-          3 * count by (ring) (group by (ring, instance) (keel_ring_out_of_space == 1))
-            > count by (ring) (group by (ring, instance) (keel_ring_out_of_space))
-          or count by (ring) (group by (ring, instance) (keel_ring_out_of_space == 0)) < quantile by (ring) (0.5, max by (ring, instance) (keel_ring_quorum))
-            and on (ring) keel_ring_out_of_space == 1
+        annotations: { summary: "Ring {{ $labels.ring }} saves nothing, or this site cannot reach it. Run `keel status`." }
+      - alert: KeelRingAtRisk
+        expr: max by (ring) (keel_status_ring_spare{job="keel-status"}) < 0 unless on (ring) keel_status_ring_saving{job="keel-status"} == 0
+        for: 15m
         labels: { severity: page }
-        annotations: { summary: "Too many members of ring {{ $labels.ring }} are out of disk space. Run `keel status`." }
-      - alert: KeelAllServersDown
-        expr: max(up{job="keel"}) == 0
-        for: 5m
-        labels: { severity: page }
-        annotations: { summary: "No server answers, so no other alert can tell whether the rings save. Run `keel status`." }
+        annotations: { summary: "No quorum of ring {{ $labels.ring }} has room and all its content. Run `keel status`." }
       - alert: KeelMemberLied
-        expr: max by (ring) (delta(keel_ring_liars[1h])) > 0
+        expr: max by (ring) (delta(keel_status_ring_liars{job="keel-status"}[1h])) > 0
         labels: { severity: page }
         annotations: { summary: "A member of ring {{ $labels.ring }} signed two headers. Run `keel admin evidence list`." }
+      - alert: KeelNobodyLooks
+        expr: absent(keel_status_age_seconds{job="keel-status"} < 120)
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "`keel status --metrics` is not running, so no alert can tell whether the rings save." }
       - alert: KeelContentLacking
         expr: max without (alertname, severity) (keel_ring_lacking_versions > 0)
         for: 15m
-        labels: { severity: page }
+        labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot get some content of ring {{ $labels.ring }} from any member." }
       - alert: KeelServerDown
         expr: max without (alertname, severity) (up{job="keel"} == 0)

@@ -33,7 +33,7 @@ set -- configure
 
 %preun
 if [ "$1" = 0 ] && [ -d /run/systemd/system ]; then
-    systemctl disable --now keel.service keel-gateway@s3.service keel-gateway@web.service || true
+    systemctl disable --now keel.service keel-gateway@s3.service keel-gateway@status.service keel-gateway@web.service || true
 fi
 
 %files

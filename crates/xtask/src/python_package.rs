@@ -40,7 +40,8 @@ pub fn test_installs() -> Result<()> {
     dist::make(&dist::Args::default())?;
     dist::trial::paste_tutorial(&tools::folder("packages")?)?;
     let files = fs::read_dir(tools::folder("packages")?)?.filter_map(|entry| Some(entry.ok()?.path()));
-    let wheel = { files }.find(|file| file.file_name().is_some_and(|it| it.to_string_lossy().starts_with("keel_store-")));
+    let wheel = { files }
+        .find(|file| file.file_name().is_some_and(|it| it.to_string_lossy().starts_with("keel_store-")));
     let url = format!("git+file://{}", root().canonicalize()?.display());
     [wheel.context("no wheel was built")?, url.into()]
         .iter()

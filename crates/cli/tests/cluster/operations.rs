@@ -232,11 +232,32 @@ fn the_targets_for_prometheus_are_the_catalogs_servers() {
     assert!(address.ip().is_loopback() && address.port() == 9);
 }
 
+/// Starts `keel status --metrics`, and returns its address.
+fn export_status(cluster: &Installation) -> (crate::harness::Process, String) {
+    use std::io::BufRead;
+    let mut command = cluster.keel("ann", &["status", "--metrics", "127.0.0.1:0"]);
+    let mut exporter = crate::harness::Process(command.stderr(std::process::Stdio::piped()).spawn().unwrap());
+    let mut said = std::io::BufReader::new(exporter.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    let url = said.find_map(|line| Some(line.split_once("http://")?.1.to_owned())).unwrap();
+    (exporter, url.trim_end_matches("/metrics").to_owned())
+}
+
+fn scrape(address: &str) -> String {
+    use std::io::Write;
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    write!(stream, "GET /metrics HTTP/1.1\r\nhost: keel\r\nconnection: close\r\n\r\n").unwrap();
+    std::io::read_to_string(stream).unwrap()
+}
+
 #[test]
 fn status_health_and_metrics_follow_a_restart_and_an_outage() {
     let mut cluster = Installation::running();
     eventually("it is healthy", || cluster.get("a-1", "/health").starts_with("HTTP/1.1 200"));
-    let metrics = cluster.get("a-1", "/metrics");
+    let (_exporter, verified) = export_status(&cluster);
+    eventually("the status has looked", || {
+        scrape(&verified).contains("keel_status_ring_saving{ring=\"1\"} 1")
+    });
+    let metrics = cluster.get("a-1", "/metrics") + &scrape(&verified);
     let alerts = concat!(
         include_str!("../../../../deploy/alerts.yml"),
         include_str!("../../../../deploy/dashboard.json")
@@ -274,6 +295,10 @@ fn status_health_and_metrics_follow_a_restart_and_an_outage() {
     let said: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(said.iter().any(|line| line["event"] == "resigned" && line["ring"] == "1"), "{log}");
     cluster.await_status(8, "a-1 is not listening");
+    eventually("the ring has no spare", || {
+        scrape(&verified).contains("keel_status_ring_spare{ring=\"1\"} 0")
+    });
+    assert!(scrape(&verified).contains("keel_status_ring_saving{ring=\"1\"} 1"));
     let doctor = cluster.keel("nobody", &["doctor", "b-1"]).output().unwrap();
     let said = String::from_utf8_lossy(&doctor.stdout);
     assert!(
@@ -286,6 +311,7 @@ fn status_health_and_metrics_follow_a_restart_and_an_outage() {
     let status = cluster.keel("ann", &["status", "--json"]).output().unwrap();
     let status: Value = serde_json::from_slice(&status.stdout).unwrap();
     cluster.await_status(5, "NOT SAVING");
+    eventually("it would page", || scrape(&verified).contains("keel_status_ring_saving{ring=\"1\"} 0"));
     assert!(cluster.get("c-1", "/health").starts_with("HTTP/1.1 503"));
     assert_eq!(
         (&status["verdict"], &status["rings"][1]["claimed"]["spare"]),

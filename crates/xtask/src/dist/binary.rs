@@ -40,7 +40,8 @@ pub fn repeatably<'a>(build: &'a mut Command, tools: &Path, work: &Path) -> Resu
 fn folders_and_their_names(work: &Path) -> Result<[(PathBuf, String); 4]> {
     let sysroot = output(Command::new("rustc").args(["--print", "sysroot"]).current_dir(root()))?;
     let about = output(Command::new("rustc").args(["--version", "--verbose"]).current_dir(root()))?;
-    let commit = about.lines().find_map(|line| line.strip_prefix("commit-hash: ")).context("rustc has no commit")?;
+    let commit =
+        about.lines().find_map(|line| line.strip_prefix("commit-hash: ")).context("rustc has no commit")?;
     let mut folders = [
         (root().canonicalize()?, "/keel".to_owned()),
         (work.to_owned(), "/build".to_owned()),

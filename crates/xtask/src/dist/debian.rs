@@ -6,7 +6,9 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-use super::files::{GLIBC, VERSION, commit_time, dated, install, settle, unit_source, write, write_program};
+use super::files::{
+    GLIBC, OPTIONS, VERSION, commit_time, dated, install, settle, unit_source, write, write_program,
+};
 use crate::command::{output, run};
 
 pub fn pack(tree: &Path, work: &Path, out: &Path) -> Result<()> {
@@ -30,7 +32,7 @@ pub fn pack(tree: &Path, work: &Path, out: &Path) -> Result<()> {
         .replace("{glibc}", GLIBC)
         .replace("{size}", &bytes.div_ceil(1024).to_string());
     write(&work.join("DEBIAN/control"), control)?;
-    write(&work.join("DEBIAN/conffiles"), "/etc/keel/s3.conf\n/etc/keel/web.conf\n")?;
+    write(&work.join("DEBIAN/conffiles"), OPTIONS.map(|name| format!("/etc/keel/{name}\n")).concat())?;
     for script in ["postinst", "prerm", "postrm"] {
         write_program(&work.join("DEBIAN").join(script), unit_source(script)?)?;
     }

@@ -15,6 +15,9 @@ pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The oldest C library that the binary runs with. A computing cluster's login node is often many years old.
 pub const GLIBC: &str = "2.17";
 
+/// What `keel-gateway@NAME` finds in `/etc/keel`.
+pub const OPTIONS: [&str; 3] = ["s3.conf", "status.conf", "web.conf"];
+
 pub fn write(file: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
     let written = file.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(file, bytes));
     written.with_context(|| format!("cannot write {}", file.display()))
@@ -61,7 +64,7 @@ pub fn install(tree: &Path, top: &Path) -> Result<()> {
     copy_tree(tree, &usr)?;
     fs::rename(usr.join("share/systemd/user"), usr.join("lib/systemd/user"))?;
     fs::remove_dir(usr.join("share/systemd"))?;
-    for name in ["s3.conf", "web.conf"] {
+    for name in OPTIONS {
         write(&top.join("etc/keel").join(name), unit_source(name)?)?;
     }
     Ok(())

@@ -20,7 +20,7 @@ use anyhow::{Result, ensure};
 use super::command::{output, root, run};
 use crate::tools::empty_folder;
 use crate::{python, system, tools};
-use files::{VERSION, copy_tree, dated, settle, unit_source, write, write_program};
+use files::{OPTIONS, VERSION, copy_tree, dated, settle, unit_source, write, write_program};
 
 const LARGEST_BINARY_BYTES: u64 = 42_000_000;
 
@@ -94,7 +94,7 @@ fn lay_out(binary: &Path, tree: &Path) -> Result<()> {
     for name in ["CHANGELOG.md", "LICENSE", "README.md", "deploy/alerts.yml", "deploy/dashboard.json"] {
         write(&documents.join(name), fs::read(root().join(name))?)?;
     }
-    for name in ["postinst", "s3.conf", "web.conf"] {
+    for name in OPTIONS.into_iter().chain(["postinst"]) {
         write(&documents.join("deploy").join(name), unit_source(name)?)?;
     }
     write(&documents.join("examples/site.toml"), unit_source("site.toml")?)?;

@@ -20,6 +20,10 @@ pub fn pack(tree: &Path, work: &Path, out: &Path) -> Result<()> {
     for (name, folder) in [("_topdir", work), ("_rpmdir", out), ("files_from", &files)] {
         build.arg("--define").arg(format!("{name} {}", folder.display()));
     }
-    output(build.args(["--define", "_rpmfilename %%{NAME}-%%{VERSION}-%%{RELEASE}.%%{ARCH}.rpm", "-bb"]).arg(spec))
-        .map(drop)
+    output(
+        build
+            .args(["--define", "_rpmfilename %%{NAME}-%%{VERSION}-%%{RELEASE}.%%{ARCH}.rpm", "-bb"])
+            .arg(spec),
+    )
+    .map(drop)
 }

@@ -13,7 +13,10 @@ const PACKAGES: [(&str, &str); 4] = [
     (r#"tar -xzf "$0"/keel-*-linux.tar.gz --strip-components=1 -C "$1""#, "bin"),
     (r#"dpkg-deb --extract "$0"/keel_*.deb "$1""#, "usr/bin"),
     (r#"rpm2archive - < "$0"/keel-*.rpm | tar -xzf - -C "$1""#, "usr/bin"),
-    (r#"python3 -m pip install -q --python-version 3.9 --no-deps --target "$1" "$0"/keel_command-*.whl"#, "bin"),
+    (
+        r#"python3 -m pip install -q --python-version 3.9 --no-deps --target "$1" "$0"/keel_command-*.whl"#,
+        "bin",
+    ),
 ];
 
 pub fn paste_tutorial(packages: &Path) -> Result<()> {

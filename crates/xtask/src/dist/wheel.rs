@@ -33,7 +33,10 @@ pub fn pack_command(tree: &Path, tools: &Path, work: &Path, out: &Path) -> Resul
     write(&about.join("METADATA"), metadata)?;
     // Older releases of pip know only the second name.
     let tags = format!("Tag: py3-none-{}_{ARCH}\nTag: py3-none-manylinux2014_{ARCH}\n", platform());
-    write(&about.join("WHEEL"), format!("Wheel-Version: 1.0\nGenerator: xtask\nRoot-Is-Purelib: false\n{tags}"))?;
+    write(
+        &about.join("WHEEL"),
+        format!("Wheel-Version: 1.0\nGenerator: xtask\nRoot-Is-Purelib: false\n{tags}"),
+    )?;
     settle(work)?;
     output(dated(tools.join("wheel"))?.arg("pack").arg(work).arg("--dest-dir").arg(out)).map(drop)
 }

@@ -1,7 +1,9 @@
 //! `keel status`: whether everything is safe, on one screen.
 
+mod metrics;
 mod screen;
 
+use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -32,9 +34,15 @@ pub struct Args {
     /// A disk that is fuller than this needs attention.
     #[arg(long, value_name = "PERCENT", default_value_t = FULL_PERCENT)]
     full: u64,
+    /// Keep looking, and serve what is found to Prometheus at /metrics on this address. The alerts that page go by it.
+    #[arg(long, value_name = "ADDRESS")]
+    metrics: Option<SocketAddr>,
 }
 
 pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
+    if let Some(address) = args.metrics {
+        return metrics::serve(address, args.full, options).await;
+    }
     let (mut admin_ctx, mut status, mut is_checking) = look(args, options).await?;
     for nth in 0..CHECKING_LOOKS {
         let may_pass = status.servers.iter().all(|server| server.answers) && (nth == 0 || is_checking);
