@@ -29,6 +29,8 @@ Language models wrote every entry, and made every review and check that one repo
 
 **Members and keys**
 - [Formats that can change](formats-that-can-change.md): rulesets, and new fields in bytes that are signed for good
+- [One level for the cluster](one-level.md): upgrades site by site, room that old clients can skip, and one turn to stop
+- [A release that anyone can repeat](a-release-that-anyone-can-repeat.md): equal sums, the guided build that they cost, and alerts from one site
 - [Seats and recovery](seats-and-recovery.md): new members, with a quorum or without
 - [Every recovery begins an era](eras.md): why no version's number is used again
 - [A floor names a term](terms.md): telling a user of any lost save, with no catalog and no extra round trip

@@ -1,7 +1,7 @@
 # A guided build
 
 **Decided:** `cargo xtask tuned` and the packages are built twice, with a profile of the lab's load in between.
-**Status:** holds. **Code:** `xtask/src/tuned.rs`.
+**Status:** holds for `tuned`. The packages [are no longer guided](a-release-that-anyone-can-repeat.md). **Code:** `xtask/src/tuned.rs`.
 
 **The problem.** A model's study found that a profile takes 8 to 14% off each role's processor time. [Two earlier tasks](one-tick.md#profile-guided-optimisation) never landed.
 

@@ -1,6 +1,6 @@
 # Formats that can change
 
-**Decided:** each committee names its ruleset, and a handover raises it. Signed structures gain fields behind a spare bit of an `Option`'s first byte. It holds.
+**Decided:** each committee names its ruleset, and a handover raises it. Signed structures gain fields behind a spare bit of an `Option`'s first byte. It holds, but a member no longer raises the rules past 3: see [one level for the cluster](one-level.md).
 The code is in `proof/src/extension.rs`, `execution/src/upgrade.rs` and `consensus/src/replica/upgrade.rs`. [docs/reference/formats.md](../docs/reference/formats.md) has the rules.
 
 ## The problem
