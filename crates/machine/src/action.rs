@@ -100,6 +100,9 @@ pub enum Write {
     Whole(RingId, Blob, u64),
     /// Voids that note.
     NotWhole(RingId),
+    /// Names the state whose latest changes a cache has, if any. It is stored with the ring's next checkpoint, and its
+    /// nodes are not collected (rule Q10).
+    Keeping(RingId, Option<Box<Snapshot>>),
 }
 
 /// The chunks that a [`Write::Pin`] protects.

@@ -23,6 +23,12 @@ pub struct Snapshot {
     pub state: State,
 }
 
+impl std::fmt::Debug for Snapshot {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.certificate.header.fmt(formatter)
+    }
+}
+
 impl Snapshot {
     /// The ring that this state belongs to. Do not take it from the header: a child ring's first snapshot has the
     /// parent ring's handover as its header.

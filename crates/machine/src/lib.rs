@@ -99,6 +99,8 @@ pub enum Input {
 pub struct Recovered {
     /// The latest checkpoint of each ring.
     pub snapshots: Vec<Snapshot>,
+    /// What a cache [keeps](Write::Keeping) beside each checkpoint. An earlier release noted nothing, and kept it all.
+    pub keeping: std::collections::BTreeMap<keel_proof::RingId, Option<keel_proof::Certificate>>,
     /// The vote log, oldest first. Empty if it was lost, or damaged anywhere before its tail.
     pub records: Vec<Blob>,
     pub provenance: Provenance,

@@ -22,6 +22,7 @@ mod chain;
 mod courier;
 mod crowd;
 mod ctx;
+mod delays;
 mod follow;
 mod kept_orders;
 mod layout;

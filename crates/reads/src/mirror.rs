@@ -9,6 +9,7 @@
 
 mod caching;
 mod gathering;
+mod keeping;
 mod pushes;
 
 use std::sync::Arc;
@@ -35,7 +36,8 @@ use crate::serve::cold::ColdRead;
 use crate::serve::{ChunkRead, Reads};
 use crate::state_transfer::{Supply, Transfer};
 use crate::topology::Topology;
-use caching::{Errand, Kept, Waker, Waking};
+use caching::{Errand, Waker, Waking};
+use keeping::Kept;
 pub use pushes::Checked;
 use pushes::Pushes;
 
@@ -96,8 +98,15 @@ pub struct Mirror {
     asked_for_tip: Option<ServerId>,
     /// The child rings from before this epoch have already been reported to the [`ReadServer`](crate::ReadServer).
     child_rings_told: Epoch,
-    /// The first snapshots of child rings that have not been reported yet.
-    child_snapshots: Vec<Snapshot>,
+    /// The first states of child rings that have not been reported yet.
+    child_snapshots: Vec<Inheritance>,
+}
+
+/// A child ring's first state.
+pub struct Inheritance {
+    first: Snapshot,
+    /// Whether we had all the latest changes of the ring that split.
+    is_kept: bool,
 }
 
 /// The state of a mirror that follows a parent.
@@ -119,10 +128,10 @@ struct Following {
 }
 
 impl Mirror {
-    pub fn new(founded: EpochChain, recovered: Option<&Snapshot>) -> Self {
+    pub fn new(epoch_chain: EpochChain) -> Self {
         Self {
-            epoch_chain: recovered.map_or(founded, |snapshot| snapshot.epoch_chain.clone()),
-            chain: recovered.cloned().map(Chain::new),
+            epoch_chain,
+            chain: None,
             current: false,
             held: None,
             is_stranded: false,
@@ -142,7 +151,7 @@ impl Mirror {
             waking: None,
             is_cache: false,
             is_keeper: false,
-            kept: if recovered.is_some_and(has_root) { Kept::Newest } else { Kept::Nothing },
+            kept: Kept::Nothing,
             has_filled: false,
             asked_for_tip: None,
             child_rings_told: Epoch(0),
@@ -189,13 +198,7 @@ impl Mirror {
 
     /// The state that another server could copy from us, or from which a recovery could go on.
     fn offered(&self) -> Option<&Chain> {
-        if !self.current {
-            None
-        } else if self.is_cache {
-            self.kept().filter(|_| self.is_keeper)
-        } else {
-            self.chain.as_ref()
-        }
+        if self.is_cache { self.kept() } else { self.chain.as_ref().filter(|_| self.current) }
     }
 
     /// The ring's entry in a status report. `None` if we neither hold the ring nor are trying to get it.
@@ -234,20 +237,20 @@ impl Mirror {
     }
 
     /// The rings that have split off since the last call, with their first state if we executed the split.
-    pub fn take_child_rings(&mut self) -> Vec<(EpochChain, Option<Snapshot>)> {
+    pub fn take_child_rings(&mut self) -> Vec<(EpochChain, Option<Inheritance>)> {
         let since = std::mem::replace(&mut self.child_rings_told, self.epoch_chain.committee().epoch);
         let known = self.epoch_chain.child_rings(since).map(|epoch_chain| (epoch_chain, None));
         known
-            .chain(self.child_snapshots.drain(..).map(|first| (first.epoch_chain.clone(), Some(first))))
+            .chain(self.child_snapshots.drain(..).map(|child| (child.first.epoch_chain.clone(), Some(child))))
             .collect()
     }
 
     /// Starts a child ring's mirror from its state at the split, unless it has a state or is copying one.
-    pub fn inherit(&mut self, ctx: &mut Ctx, first: Snapshot) {
+    pub fn inherit(&mut self, ctx: &mut Ctx, Inheritance { first, is_kept }: Inheritance) {
         if self.chain.is_none() && self.transfer.is_none() {
-            ctx.checkpoint(first.clone());
-            let kept = if ctx.topology.always_follows(ctx.ring) { Kept::Newest } else { Kept::Nothing };
-            (self.chain, self.kept) = (Some(Chain::new(first)), kept);
+            self.kept = if is_kept { Kept::Newest } else { Kept::Nothing };
+            self.kept.checkpoint(ctx, &first);
+            self.chain = Some(Chain::new(first));
         }
     }
 
@@ -565,7 +568,7 @@ impl Mirror {
             && !self.damaged
             && self.transfer.is_none()
         {
-            following.storing = Some(ctx.checkpoint(chain.snapshot.clone()));
+            following.storing = Some(self.kept.checkpoint(ctx, &chain.snapshot));
         }
     }
 
@@ -575,7 +578,7 @@ impl Mirror {
                 // A ring without a quorum may never make us current, and ours may be its only copy. A state proves
                 // itself, and the copier takes the newest that it is offered. A damaged one is offered too: every
                 // member's may be, and each may have what another lacks.
-                let offered = if self.current {
+                let offered = if self.current || self.is_cache {
                     self.offered()
                 } else {
                     let is_needed = ctx.topology.is_primary(from) && ctx.topology.role == Role::Primary;
@@ -705,7 +708,7 @@ impl Mirror {
                 && let Some(chain) = &mut self.chain
             {
                 chain.forget_blocks();
-                ctx.checkpoint(chain.snapshot.clone());
+                self.kept.checkpoint(ctx, &chain.snapshot);
             }
         }
     }
@@ -734,15 +737,10 @@ impl Mirror {
             if std::mem::take(&mut self.reads.contents.has_cached) || following.stored != chain.header().root
             {
                 following.stored = chain.header().root;
-                following.storing = Some(ctx.checkpoint(chain.snapshot.clone()));
+                following.storing = Some(self.kept.checkpoint(ctx, &chain.snapshot));
             }
         }
     }
-}
-
-/// A secondary that took only headers has none.
-fn has_root(snapshot: &Snapshot) -> bool {
-    snapshot.state.map().pin().node(&snapshot.state.root()).is_ok()
 }
 
 /// The chain that reads are answered from, if the mirror is readable.

@@ -74,7 +74,11 @@ impl ReadServer {
             is_storing: false,
         };
         for snapshot in &recovered.snapshots {
-            let mirror = Mirror::new(snapshot.epoch_chain.clone(), Some(snapshot));
+            let mirror = Mirror::recovered(
+                &read_server.topology.context,
+                snapshot,
+                recovered.keeping.get(&snapshot.ring()),
+            );
             read_server.mirrors.add(snapshot.ring(), || mirror);
         }
         read_server.add_permanent_mirrors();
@@ -103,14 +107,14 @@ impl ReadServer {
         let directory = &self.topology.context.directory;
         for &ring in directory.rings.keys().filter(|ring| self.topology.always_follows(**ring)) {
             let founded = directory.epoch_chain(ring).expect("the ring is in the directory");
-            self.mirrors.add(ring, || Mirror::new(founded, None));
+            self.mirrors.add(ring, || Mirror::new(founded));
         }
     }
 
     /// Makes a mirror for this ring, if there is none. The directory lacks a child ring's history, so a child ring
     /// gets its mirror only once its epoch chain is known.
     fn add_mirror(&mut self, epoch_chain: &EpochChain) -> &mut Mirror {
-        self.mirrors.add(epoch_chain.ring(), || Mirror::new(epoch_chain.clone(), None))
+        self.mirrors.add(epoch_chain.ring(), || Mirror::new(epoch_chain.clone()))
     }
 
     /// Polls one ring's mirror, and makes mirrors for the rings that have split off from it.
@@ -389,7 +393,7 @@ impl ReadServer {
                 let mirror = self.add_mirror(&epoch_chain);
                 match epoch_chain.ring() {
                     RingId::CATALOG => mirror.on_left(&epoch_chain),
-                    _ => *mirror = Mirror::new(epoch_chain, None),
+                    _ => *mirror = Mirror::new(epoch_chain),
                 }
             }
             Event::Introduced(proven_order) => {

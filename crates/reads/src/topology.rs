@@ -40,9 +40,11 @@ impl Topology {
         committee.servers().any(|member| member == self.context.me)
     }
 
-    /// Whether this server follows the ring even without readers. Every server follows the catalog.
+    /// Whether this server follows the ring even without readers. Every server follows the catalog. A site's second
+    /// secondary must, or it could not take over as keeper.
     pub fn always_follows(&self, ring: RingId) -> bool {
-        ring == RingId::CATALOG || self.placement().followers(ring).contains(&self.context.me)
+        ring == RingId::CATALOG
+            || self.placement().ranked(ring).iter().take(2).any(|it| *it == self.context.me)
     }
 
     /// Whether another server at this site, a secondary, could take some of the ring's reads. The catalog's reads are

@@ -38,7 +38,7 @@ pub use history::{Ask, Call, CallId, History, Moment, Told};
 pub use node::Node;
 pub use rng::SeededRng;
 pub use shape::{START_TIME, Shape, key};
-pub use storm::{Faults, Report, finish_backfill, recover, storm, storm_without_a_last_power_cut};
+pub use storm::{Faults, Report, finish_backfill, recover, storm, storm_with_a_last_power_cut};
 pub use world::{
     Backup, Capacity, Detail, Identity, Job, NetworkFaults, Processors, Sim, SimTransport, SiteLink,
 };

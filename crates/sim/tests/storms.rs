@@ -70,7 +70,7 @@ fn a_ring_that_holds_up_the_others_after_a_power_cut_costs_at_most_a_listing() {
 
 #[test]
 fn a_ring_with_a_damaged_index_votes_in_time_for_a_listing() {
-    assert_eq!(keel_sim::storm_without_a_last_power_cut(9_101_309, Faults::Any).verdict, Ok(()));
+    assert_eq!(keel_sim::storm_with_a_last_power_cut(9_101_309, Faults::Any).verdict, Ok(()));
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub enum Chore {
     Index(Packed),
     /// Store a checkpoint. The part's earlier writes are durable already.
     Checkpoint(Part, Ticket, Vec<Snapshot>),
+    /// Store this state with the ring's next checkpoint.
+    Keeping(RingId, Option<Box<Snapshot>>),
     /// Store these rings' notes that their content is whole.
     Marks(Vec<(RingId, Blob)>),
     /// Delete the checkpoint and the nodes of a ring that this server has left.
@@ -51,6 +53,7 @@ pub fn run(
         match chore {
             Chore::Index(packed) => shared.kept.index(packed)?,
             Chore::Marks(notes) => shared.kept.marks.store(&notes)?,
+            Chore::Keeping(ring, kept) => checkpointer.keep(ring, kept),
             Chore::Abandon(ring) => checkpointer.abandon(ring)?,
             Chore::SetAside(dropped) => crate::set_aside::store(shared, &dropped, &mut waiting)?,
             Chore::FindFallbacks(jump) => shared.fallbacks.find(shared, &jump)?,

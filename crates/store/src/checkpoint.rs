@@ -88,6 +88,8 @@ pub struct Checkpointer {
     /// The rings that were just checkpointed, each with the size of its new nodes.
     written: BTreeMap<RingId, usize>,
     collectors: BTreeMap<RingId, Collector>,
+    /// What a cache keeps beside each ring's latest checkpoint, or its next.
+    keeping: BTreeMap<RingId, Option<Box<Snapshot>>>,
     /// The rings that this server has left, and whose nodes are not yet deleted.
     abandoned: BTreeSet<RingId>,
     inherited_nodes: InheritedNodes,
@@ -144,7 +146,7 @@ impl Checkpointer {
         }
         let latest =
             snapshots.iter().map(|snapshot| (snapshot.ring(), snapshot.certificate.header.clone())).collect();
-        let (written, collectors, abandoned) = Default::default();
+        let (written, collectors, keeping, abandoned) = Default::default();
         Ok((
             Self {
                 index,
@@ -155,11 +157,17 @@ impl Checkpointer {
                 latest,
                 written,
                 collectors,
+                keeping,
                 abandoned,
                 inherited_nodes,
             },
             snapshots,
         ))
+    }
+
+    /// See [`keel_machine::Write::Keeping`].
+    pub fn keep(&mut self, ring: RingId, kept: Option<Box<Snapshot>>) {
+        self.keeping.insert(ring, kept);
     }
 
     /// Stores the snapshots durably. A crash keeps all of them or none. A checkpoint `is_periodic` if it is of the part
@@ -198,6 +206,12 @@ impl Checkpointer {
             }
             let written = self.nodes.flush(ring, &snapshot.state.map().unflushed(), whole)?;
             self.written.extend((!goes_back).then_some((ring, written)));
+            if let Some(kept) = self.keeping.get(&ring) {
+                if let Some(earlier) = kept.as_ref().filter(|kept| kept.state.root() != header.root) {
+                    self.nodes.flush(ring, &earlier.state.map().unflushed(), whole)?;
+                }
+                batch.insert(Table::Keeping, &ring, &kept.as_ref().map(|kept| &*kept.certificate));
+            }
             let checkpoint = Checkpoint::of(snapshot);
             batch.insert(Table::Checkpoints, &ring, &checkpoint);
             // Only a primary has marks, and this file.
@@ -246,7 +260,8 @@ impl Checkpointer {
         for (ring, written) in std::mem::take(&mut self.written) {
             if let Some(header) = self.latest.get(&ring).filter(|_| !self.inherited_nodes.may_need(ring)) {
                 let collector = self.collectors.entry(ring).or_default().clone();
-                collections.push(Collection { collector, ring, header: header.clone(), written });
+                let kept = self.keeping.get(&ring).and_then(|kept| Some(kept.as_ref()?.state.root()));
+                collections.push(Collection { collector, ring, header: header.clone(), kept, written });
             }
         }
         // If the collecting thread has stopped, it has reported why.

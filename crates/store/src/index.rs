@@ -54,6 +54,8 @@ pub enum Table {
     Whole,
     /// The lengths of each ring's segments of nodes, as of its latest checkpoint.
     Segments,
+    /// The certificate of the state that a cache keeps beside each checkpoint (rule Q10).
+    Keeping,
 }
 
 /// Clones share one index.
@@ -385,9 +387,19 @@ mod tests {
     #[test]
     fn the_byte_of_every_table() {
         use Table::*;
-        for table in
-            [Chunks, Packs, Checkpoints, Leases, Losses, InheritedNodes, Scrub, Fallbacks, Whole, Segments]
-        {
+        for table in [
+            Chunks,
+            Packs,
+            Checkpoints,
+            Leases,
+            Losses,
+            InheritedNodes,
+            Scrub,
+            Fallbacks,
+            Whole,
+            Segments,
+            Keeping,
+        ] {
             let pinned = match table {
                 Chunks => 0,
                 Packs => 1,
@@ -399,6 +411,7 @@ mod tests {
                 Fallbacks => 7,
                 Whole => 8,
                 Segments => 9,
+                Keeping => 10,
             };
             assert_eq!((encode(&table), table as u8), (vec![pinned], pinned));
         }

@@ -142,6 +142,7 @@ impl Store {
         let (checkpointer, snapshots) =
             Checkpointer::open(&shared, to_collect, directory, verifier).map_err(at)?;
         shared.cache_sweep.iter().for_each(|sweep| sweep.note(&snapshots, None));
+        let keeping = shared.index.intact(index::Table::Keeping).map_err(at)?;
         let log = (config.role == Role::Primary).then(|| open_log(folder, identity, shared.device));
         let (log, contents) = log.transpose().map_err(at)?.unzip();
         let Contents { records, chunks } = contents.unwrap_or_default();
@@ -171,7 +172,7 @@ impl Store {
             .start(checkpointer, log, tally, chunks)
             .and_then(|()| store.spawn("store-collect".into(), collect))
             .map_err(at)?;
-        Ok((store, Recovered { snapshots, records, provenance: provenance.unwrap_or_default() }))
+        Ok((store, Recovered { snapshots, keeping, records, provenance: provenance.unwrap_or_default() }))
     }
 
     pub fn disk(&self) -> Arc<dyn Disk> {
@@ -206,7 +207,7 @@ impl Store {
             }
             Write::Nodes(ring, nodes) => self.shared.nodes.queue(*ring, nodes),
             Write::Lease(id, lease) => self.or_fail(kept.lease(id, *lease)),
-            Write::Adopt(_) | Write::FindFallbacks(_) => {}
+            Write::Adopt(_) | Write::FindFallbacks(_) | Write::Keeping(..) => {}
             Write::KeepFallback(fallback) => {
                 return self.or_fail(self.shared.fallbacks.keep(fallback));
             }

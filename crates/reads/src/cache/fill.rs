@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use keel_machine::{Instant, Lookup, Snapshot};
 use keel_proof::map::{Address, Map, Node, NodeSource, Place};
-use keel_proof::{Blob, Hash};
+use keel_proof::{Blob, Hash, ServerId};
 
 use super::lender::NODES_A_FETCH;
 use crate::budget::TO_SECONDARIES;
 use crate::ctx::Ctx;
+use crate::delays::Delays;
 
 /// A walk ends after this much of the map, held or fetched. That is all of a ring with some 400,000 files.
 const FILL_BYTES: usize = 256 << 20;
@@ -25,6 +26,8 @@ const MOST_WANTED: usize = 1 << 16;
 /// The pause after a walk that could not get a node. It doubles each time.
 const FIRST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(16);
+/// The delay that a source is charged for a fetch that brought nothing.
+const USELESS: Duration = Duration::from_secs(10);
 const ROOM_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Fill {
@@ -33,6 +36,9 @@ pub struct Fill {
     /// An earlier state whose latest changes we have. The walk need not go below its nodes.
     base: Option<Map>,
     rest: Duration,
+    delays: Delays,
+    /// Who was last asked, and when an answer with no delay would have come.
+    asked: (ServerId, Instant),
     stage: Stage,
 }
 
@@ -84,6 +90,8 @@ impl Fill {
             number: ctx.shared.fills,
             base,
             rest: FIRST_REST,
+            delays: Delays::default(),
+            asked: Default::default(),
             stage: Stage::Resting(ctx.now.instant, None),
         }
     }
@@ -124,18 +132,26 @@ impl Fill {
         }
     }
 
-    /// Returns the nodes to fetch next, with the root of their state. `Err` if the last fetch brought none of its nodes.
-    pub fn on_walked(&mut self, ctx: &mut Ctx) -> Result<Option<(Hash, Vec<Address>)>, ()> {
-        let Stage::Walking(step) = &self.stage else { return Ok(None) };
+    /// Chooses the source of the next fetch: the parent, unless a member may be much quicker.
+    pub fn choose_source(&mut self, ctx: &Ctx, parent: ServerId, members: Vec<ServerId>) -> ServerId {
+        let source = self.delays.quick(&[vec![parent], members].concat())[0];
+        self.asked = (source, ctx.after(ctx.topology.round_trip(source)));
+        source
+    }
+
+    /// Returns the nodes to fetch next, with the root of their state.
+    pub fn on_walked(&mut self, ctx: &mut Ctx) -> Option<(Hash, Vec<Address>)> {
+        let Stage::Walking(step) = &self.stage else { return None };
         let step = std::mem::take(&mut *step.lock().unwrap_or_else(PoisonError::into_inner));
         let Step::Taken(Walked { walk, used, lacking, was_offer_useless }) = step else {
             self.begin_again(ctx);
-            return Ok(None);
+            return None;
         };
         ctx.store_nodes(used);
         if was_offer_useless || walk.is_malformed {
+            self.delays.note(self.asked.0, USELESS);
             self.begin_again(ctx);
-            return Err(());
+            return None;
         }
         let root = walk.map.root();
         self.stage = if walk.wanted.is_empty() || walk.bytes >= FILL_BYTES {
@@ -145,10 +161,12 @@ impl Fill {
         } else {
             Stage::Fetching(walk)
         };
-        Ok(matches!(self.stage, Stage::Fetching(_)).then_some((root, lacking)))
+        matches!(self.stage, Stage::Fetching(_)).then_some((root, lacking))
     }
 
     pub fn on_fetched(&mut self, ctx: &Ctx, nodes: Vec<Blob>) {
+        let (source, due) = self.asked;
+        self.delays.note(source, if nodes.is_empty() { USELESS } else { ctx.now.instant.since(due) });
         match std::mem::replace(&mut self.stage, Stage::Done) {
             Stage::Fetching(mut walk) if !nodes.is_empty() => {
                 let bytes = nodes.iter().map(|node| node.len()).sum::<usize>();

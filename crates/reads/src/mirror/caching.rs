@@ -14,7 +14,7 @@ use keel_proof::{Blob, Hash, Invalid, Role, ServerId};
 use keel_wire::reads::{Fetch, Pace, Purpose, Read, Share, Tip, ToMirror, Wanted, Wish};
 use keel_wire::reply::Declined;
 
-use super::{CHECKPOINT_EVERY, CUT_OFF, Mirror};
+use super::{CUT_OFF, Kept, Mirror};
 use crate::cache::fill::Fill;
 use crate::cache::lender::{Loan, Offer};
 use crate::chain::{Chain, epoch_after, progress, skips_epochs, take_page, verify_tip};
@@ -41,14 +41,6 @@ pub enum Errand {
     /// A header that may be on another branch than ours, with the nodes that were fetched for it so far.
     Skip(Box<(ServerId, Tip)>, Vec<Vec<Blob>>),
     Fill(u64),
-}
-
-/// The state whose latest changes a secondary has.
-pub enum Kept {
-    Nothing,
-    Newest,
-    /// The state before a skip, until the fill has ended.
-    Earlier(Box<Chain>),
 }
 
 /// The reads that have found the ring unread, and so perhaps behind.
@@ -85,14 +77,6 @@ impl Mirror {
 
     pub fn follow_headers(&mut self, ctx: &mut Ctx) {
         self.demand.insist(ctx.now.instant, Wish { share: Share::Headers, pace: Pace::Slow });
-    }
-
-    pub(super) fn kept(&self) -> Option<&Chain> {
-        match &self.kept {
-            Kept::Nothing => None,
-            Kept::Newest => self.chain.as_ref(),
-            Kept::Earlier(chain) => Some(chain),
-        }
     }
 
     /// Takes a certified header without the blocks that led to it.
@@ -202,18 +186,10 @@ impl Mirror {
                     && !ctx.topology.context.disk.is_exhausted()
                 {
                     following.storing_updates = std::mem::take(&mut following.updates);
-                    following.storing = Some(ctx.checkpoint(ours.clone()));
+                    following.storing = Some(self.kept.checkpoint(ctx, ours));
                 }
-                self.kept = match (std::mem::replace(&mut self.kept, Kept::Nothing), ours) {
-                    _ if !self.is_keeper => Kept::Nothing,
-                    (Kept::Newest, Some(ours)) => Kept::Earlier(Box::new(Chain::new(ours.clone()))),
-                    (earlier @ Kept::Earlier(_), _) => earlier,
-                    _ => Kept::Nothing,
-                };
-                // A checkpoint would take the place of a state that a recovery could use.
-                if following.fill.take().is_none_or(|fill| fill.is_done()) && self.is_keeper {
-                    following.checkpoint_at = ctx.after(3 * CHECKPOINT_EVERY);
-                }
+                self.kept.on_skip(ctx, ours, self.is_keeper);
+                following.fill = None;
             }
         }
         self.current = true;
@@ -273,7 +249,7 @@ impl Mirror {
             if !self.is_keeper {
                 following.fill = None;
             } else if following.fill.is_none() {
-                let base = if let Kept::Earlier(kept) = &self.kept { Some(&kept.snapshot) } else { None };
+                let base = if let Kept::Earlier(kept, _) = &self.kept { Some(&kept.snapshot) } else { None };
                 following.fill = Some(Fill::new(ctx, base.filter(|_| self.has_filled)));
             }
             following.fill.iter_mut().for_each(|fill| fill.poll(ctx, &chain.snapshot));
@@ -327,15 +303,10 @@ impl Mirror {
                 return;
             }
             Errand::Fill(number) => {
-                let has_helped = !nodes.is_empty();
                 if let Some(fill) = self.fill(number) {
                     fill.on_fetched(ctx, nodes);
                 }
-                // Only its next step shows whether the nodes are the right ones.
-                if has_helped {
-                    return;
-                }
-                false
+                return;
             }
         };
         if let Some(following) = self.following.as_mut().filter(|it| it.parent.server() == from) {
@@ -348,23 +319,24 @@ impl Mirror {
     }
 
     pub fn on_walked(&mut self, ctx: &mut Ctx, number: u64) {
-        let Some(fill) = self.fill(number) else { return };
-        let next = fill.on_walked(ctx);
-        let is_done = fill.is_done();
         let Some(following) = &mut self.following else { return };
-        match next {
-            Ok(Some((root, lacking))) => {
-                let (parent, wanted) = (following.parent.server(), Wanted::Nodes(lacking));
-                self.fetches.send(ctx, parent, Purpose::Stream, root, wanted, Errand::Fill(number));
+        let Some(fill) = following.fill.as_mut().filter(|fill| fill.number == number) else { return };
+        if let Some((root, lacking)) = fill.on_walked(ctx) {
+            let members = ctx.topology.members(self.epoch_chain.committee());
+            let source = fill.choose_source(ctx, following.parent.server(), members);
+            self.fetches.send(
+                ctx,
+                source,
+                Purpose::Stream,
+                root,
+                Wanted::Nodes(lacking),
+                Errand::Fill(number),
+            );
+        } else if fill.is_done() {
+            self.has_filled = true;
+            if !matches!(std::mem::replace(&mut self.kept, Kept::Newest), Kept::Newest) {
+                following.checkpoint_at = ctx.now.instant;
             }
-            Ok(None) if is_done => {
-                self.has_filled = true;
-                if !matches!(std::mem::replace(&mut self.kept, Kept::Newest), Kept::Newest) {
-                    following.checkpoint_at = ctx.now.instant;
-                }
-            }
-            Ok(None) => {}
-            Err(()) => following.parent.on_fetched(ctx, false),
         }
     }
 

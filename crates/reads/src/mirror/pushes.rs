@@ -15,7 +15,7 @@ use keel_proof::{Block, Certificate, Header, RingId, ServerId};
 use keel_wire::reads::{Pace, Push, Share};
 
 use super::gathering::{GATHERING, is_plain_after};
-use super::{CUT_OFF, Mirror};
+use super::{CUT_OFF, Inheritance, Kept, Mirror};
 use crate::cache::lender::NODES_A_FETCH;
 use crate::chain::{Chain, Pushed};
 use crate::ctx::Ctx;
@@ -307,7 +307,9 @@ impl Mirror {
             !ctx.is_cache() || self.is_keeper && following.parent.wish().share == Share::Blocks;
         match pushed {
             Ok(Pushed::Advance(snapshot, blocks, child_rings)) => {
-                self.child_snapshots.extend(child_rings);
+                let is_kept = matches!(self.kept, Kept::Newest);
+                self.child_snapshots
+                    .extend(child_rings.into_iter().map(|first| Inheritance { first, is_kept }));
                 following.updates += blocks.iter().map(|block| updates_in(block)).sum::<usize>();
                 let is_idle = !blocks.is_empty() && blocks.iter().all(|block| block.batch.entries.is_empty());
                 following.parent.on_header(ctx, &snapshot, is_idle);

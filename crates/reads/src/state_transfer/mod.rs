@@ -13,7 +13,6 @@ mod descent;
 mod refill;
 mod supply;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::{Action, Instant, Pinned, RareEvent, Refilled, Snapshot, Ticket, Write};
@@ -24,6 +23,7 @@ use keel_wire::reads::{Tip, ToMirror};
 
 use crate::chain::{epoch_after, progress, skips_epochs, take_page, verify_tip};
 use crate::ctx::Ctx;
+use crate::delays::{Delays, SLUGGISH};
 use crate::follow::Offence;
 use descent::{Base, Descent};
 use refill::Refill;
@@ -39,16 +39,13 @@ const RECENT: Duration = Duration::from_secs(2);
 const URGENT_REFILL: Duration = Duration::from_secs(1);
 /// How often a transfer that has no room on the disk looks again.
 const ROOM_EVERY: Duration = Duration::from_secs(1);
-/// A source whose answers take longer than this beyond its round trip is left for any that may be twice as quick.
-const SLUGGISH: Duration = Duration::from_millis(500);
 
 pub struct Transfer {
     /// The sources that have not been dropped.
     sources: Vec<ServerId>,
     /// More sources, which are asked only once one has been sluggish.
     spares: Vec<ServerId>,
-    /// The last delay of each source that has been timed.
-    delays: BTreeMap<ServerId, Duration>,
+    delays: Delays,
     epoch_chain: EpochChain,
     /// No state older than this is accepted.
     floor: (Epoch, Height),
@@ -111,7 +108,7 @@ impl Transfer {
         Self {
             sources,
             spares: Vec::new(),
-            delays: BTreeMap::new(),
+            delays: Delays::default(),
             epoch_chain,
             floor,
             base,
@@ -195,23 +192,16 @@ impl Transfer {
 
     fn choose_again(&mut self, ctx: &mut Ctx) {
         (self.asked, self.refilling) = (ctx.now.instant, None);
-        self.stage = ask_for_offers(ctx, &self.quick_sources(), &self.epoch_chain);
-    }
-
-    /// The sources that no other is much quicker than. One that has not been timed counts as quick.
-    fn quick_sources(&self) -> Vec<ServerId> {
-        let delay = |source: &ServerId| self.delays.get(source).copied().unwrap_or_default();
-        let most = self.sources.iter().map(delay).min().unwrap_or_default().saturating_mul(2).max(SLUGGISH);
-        self.sources.iter().copied().filter(|source| delay(source) <= most).collect()
+        self.stage = ask_for_offers(ctx, &self.delays.quick(&self.sources), &self.epoch_chain);
     }
 
     /// Notes the present source's delay, and begins to leave it if another may do better.
     fn compare(&mut self, source: ServerId, delay: Duration) {
-        self.delays.insert(source, delay);
+        self.delays.note(source, delay);
         if delay > SLUGGISH {
             self.sources.append(&mut self.spares);
         }
-        let is_quick = self.quick_sources().contains(&source);
+        let is_quick = self.delays.quick(&self.sources).contains(&source);
         if let Stage::Fetching(_, descent) = &mut self.stage {
             descent.is_leaving |= !is_quick;
         }
@@ -367,7 +357,7 @@ impl Transfer {
         let best = best.take();
         if best.is_none() && self.sources.iter().any(|source| !asked.contains(source)) {
             // A sluggish source is better than none.
-            self.delays.extend(asked.iter().map(|source| (*source, Duration::MAX)));
+            asked.iter().for_each(|source| self.delays.note(*source, Duration::MAX));
             return self.choose_again(ctx);
         }
         self.stage = match best.or(self.own.take().map(|own| (ctx.topology.context.me, own))) {

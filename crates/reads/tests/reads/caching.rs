@@ -285,8 +285,87 @@ fn a_follower_that_restarts_as_keeper_fetches_what_its_stored_state_lacked() {
     world.save("new", b"x");
     world.run(ms(20_000));
     world.disks[&keeper].checkpoints.lock().unwrap().insert(RING, stored);
+    world.disks[&keeper].keeping.lock().unwrap().clear();
     world.restart(keeper);
     world.silence(&[]);
     world.run(ms(10_000));
     assert!(shown(&mut world, keeper).is_some() && has_stored_a_whole_map(&world, keeper));
+}
+
+/// SE2.
+#[test]
+fn a_stand_in_shows_what_it_kept_after_a_restart_and_after_the_first_is_back() {
+    for secondaries in [2, 3] {
+        let mut world = with_files_and(secondaries);
+        let [first, second, ..] = world.ranked(HOME)[..] else { unreachable!() };
+        world.meddler = Box::new(move |from, to, _| (from != first && to != first).then_some(ms(0)));
+        world.save("while the first is away", b"x");
+        let saved = Some(world.ring.height());
+        world.run(ms(25_000));
+        assert!(shown(&mut world, second) >= saved && has_stored_a_whole_map(&world, second));
+
+        world.meddler = Box::new(|_, _, _| None);
+        world.restart(second);
+        world.run(ms(1));
+        assert!(shown(&mut world, second) >= saved, "at once");
+        world.run(ms(10_000));
+        assert!(shown(&mut world, second) >= saved && shown(&mut world, first) < saved);
+
+        hold_back_fills(&mut world);
+        world.run_busy(ms(30_000));
+        world.restart(second);
+        world.run(ms(1));
+        assert!(shown(&mut world, second) >= saved && shown(&mut world, first) < saved);
+
+        world.silence(&[]);
+        world.run(ms(20_000));
+        world.run_busy(ms(2000));
+        world.run(ms(600_000));
+        world.run_busy(ms(2000));
+        assert!(shown(&mut world, first) >= saved && shown(&mut world, second).is_none());
+    }
+}
+
+#[test]
+fn a_keeper_that_restarts_before_its_fill_has_ended_shows_the_state_that_it_had_whole() {
+    for is_new in [false, true] {
+        let mut world = with_files_and(1);
+        let keeper = world.ranked(HOME)[0];
+        let before = shown(&mut world, keeper).filter(|_| !is_new);
+        world.meddler = Box::new(move |_, to, _| (to != keeper).then_some(ms(0)));
+        world.save("file 9", b"changed");
+        world.run(ms(20_000));
+        if is_new {
+            world.wipe(keeper);
+        }
+        hold_back_fills(&mut world);
+        world.run_busy(ms(60_000));
+        assert_eq!(world.cat(keeper, "file 7"), b"7");
+        world.run(ms(25_000));
+        let stored = world.disks[&keeper].checkpoints.lock().unwrap()[&RING].certificate.header.height;
+        assert!(Some(stored) > before, "rule R1 needs the newest header");
+
+        world.meddler = Box::new(|_, _, _| None);
+        world.restart(keeper);
+        world.run(ms(5000));
+        assert_eq!(shown(&mut world, keeper), before);
+    }
+}
+
+#[test]
+fn a_fill_leaves_a_member_that_is_always_just_in_time() {
+    let has_filled_in_time = |delay| {
+        let mut world = with_files_and(1);
+        let (keeper, mut slow) = (world.ranked(HOME)[0], None);
+        world.wipe(keeper);
+        world.meddler = Box::new(move |from, to, message| {
+            let is_fill =
+                matches!(between_mirrors(message), Some(ToMirror::Fetched { purpose: Purpose::Stream, .. }));
+            Some(ms(if is_fill && to == keeper && *slow.get_or_insert(from) == from { delay } else { 0 }))
+        });
+        world.run_busy(ms(2 * 1900));
+        shown(&mut world, keeper).is_some()
+    };
+    assert!(has_filled_in_time(0));
+    assert!(has_filled_in_time(1900), "the fill stays with its slow source");
 }

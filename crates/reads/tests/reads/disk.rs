@@ -28,6 +28,7 @@ pub struct MemoryDisk {
     refused: Mutex<Option<bool>>,
     waits: AtomicUsize,
     pub checkpoints: Mutex<BTreeMap<RingId, Snapshot>>,
+    pub keeping: Mutex<BTreeMap<RingId, Option<keel_proof::Certificate>>>,
 }
 
 impl MemoryDisk {
@@ -66,6 +67,10 @@ impl MemoryDisk {
                 }
             }
             Write::BeginCopy(epoch_chain) => _ = self.copied.lock().unwrap().insert(epoch_chain.ring()),
+            Write::Keeping(ring, kept) => {
+                kept.iter().for_each(|kept| self.map(ring).flush(kept.state.map()));
+                self.keeping.lock().unwrap().insert(ring, kept.map(|kept| kept.certificate.into_inner()));
+            }
             Write::Pin(..) | Write::Adopt(_) | Write::HoldNodes(_) | Write::SetAside(_) => {}
             other => panic!("the tree has no business with {other:?}"),
         }

@@ -158,6 +158,7 @@ impl World {
     pub fn restart(&mut self, me: ServerId) {
         let disk = self.disks[&me].clone();
         let snapshots = disk.checkpoints.lock().unwrap().values().cloned().collect();
+        let keeping = disk.keeping.lock().unwrap().clone();
         let context = Context {
             me,
             identity: key("identity", me.0.into()),
@@ -172,7 +173,7 @@ impl World {
         self.chunk_servers.insert(me, ChunkServer::new(context.clone(), self.now(), self.periods));
         self.read_servers.insert(
             me,
-            ReadServer::new(context, &Recovered { snapshots, ..Recovered::default() }, self.now()),
+            ReadServer::new(context, &Recovered { snapshots, keeping, ..Recovered::default() }, self.now()),
         );
     }
 

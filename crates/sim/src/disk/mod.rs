@@ -61,6 +61,9 @@ struct Contents {
     checkpoints: BTreeMap<RingId, Checkpoint>,
     /// The epoch and height of each ring's checkpoint, if it verified at the last start or was made since.
     heights: BTreeMap<RingId, (Epoch, Height)>,
+    /// What a cache keeps beside each checkpoint, and beside each that is still to be stored.
+    keeping: BTreeMap<RingId, Option<keel_proof::Certificate>>,
+    keeping_next: BTreeMap<RingId, VecDeque<Option<Box<Snapshot>>>>,
     nearly_full: bool,
     /// Whether every read of a node fails for now.
     hides_nodes: bool,
@@ -182,7 +185,8 @@ impl SimulatedDisk {
         let contents = &mut *self.contents.lock();
         let provenance =
             Provenance { is_short: std::mem::take(&mut contents.is_short), streak: Some(contents.streak) };
-        (log, unflushed, Recovered { snapshots, records, provenance })
+        contents.keeping_next.clear();
+        (log, unflushed, Recovered { snapshots, keeping: contents.keeping.clone(), records, provenance })
     }
 
     /// Makes a write readable.
@@ -237,6 +241,9 @@ impl SimulatedDisk {
                 times.get(ring).is_some_and(|times| times.contains(&run.certificate.header.time))
             }),
             Write::HoldNodes(_) => {}
+            Write::Keeping(ring, kept) => {
+                contents.keeping_next.entry(*ring).or_default().push_back(kept.clone())
+            }
             Write::Whole(ring, note, losses) => {
                 contents.unsynced_marks.extend((*losses == contents.losses).then(|| (*ring, note.clone())))
             }
@@ -333,8 +340,15 @@ impl SimulatedDisk {
         let is_due = |stored: &(Epoch, Height)| {
             *stored <= (header.epoch, header.height) || snapshot.epoch_chain.has_lost(stored.0, stored.1)
         };
+        let keeping = contents.keeping_next.get_mut(&ring).and_then(VecDeque::pop_front);
         if contents.heights.get(&ring).is_none_or(is_due) {
-            for node in snapshot.state.map().unflushed() {
+            let mut unflushed = snapshot.state.map().unflushed();
+            if let Some(kept) = keeping {
+                let earlier = kept.iter().filter(|kept| kept.state.root() != header.root);
+                unflushed.extend(earlier.flat_map(|kept| kept.state.map().unflushed()));
+                contents.keeping.insert(ring, kept.map(|kept| kept.certificate.into_inner()));
+            }
+            for node in unflushed {
                 node.mark_flushed();
                 contents.page_cache.iter_mut().for_each(|page_cache| page_cache.insert(node.hash()));
                 contents.nodes.insert((ring, node.hash()), node);

@@ -127,10 +127,12 @@ fn vote_again(sim: &mut Sim, began: Duration) -> Result<(), Late> {
 /// Has a new user read back every version that was saved, in half of the runs after a power cut on all servers.
 /// The checkers of the history then judge the answers.
 pub fn audit(sim: &mut Sim) -> Verdict {
-    if sim.rng.percent(50) {
-        sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
-        sim.shape.servers().into_iter().for_each(|server| sim.start(server));
-    }
+    if sim.rng.percent(50) { audit_after_a_power_cut(sim) } else { read_back(sim) }
+}
+
+pub fn audit_after_a_power_cut(sim: &mut Sim) -> Verdict {
+    sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
+    sim.shape.servers().into_iter().for_each(|server| sim.start(server));
     read_back(sim)
 }
 

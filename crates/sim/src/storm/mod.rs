@@ -48,9 +48,9 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
     storm_with_audit(seed, faults, detail, healed::audit)
 }
 
-/// The same, but the power is never cut before the audit. Any change to the servers' messages may turn that coin.
-pub fn storm_without_a_last_power_cut(seed: u64, faults: Faults) -> Report {
-    storm_with_audit(seed, faults, Detail::Nothing, healed::read_back)
+/// The same, but the power is always cut before the audit. Any change to the servers' messages may turn that coin.
+pub fn storm_with_a_last_power_cut(seed: u64, faults: Faults) -> Report {
+    storm_with_audit(seed, faults, Detail::Nothing, healed::audit_after_a_power_cut)
 }
 
 fn storm_with_audit(seed: u64, faults: Faults, detail: Detail, audit: fn(&mut Sim) -> Verdict) -> Report {

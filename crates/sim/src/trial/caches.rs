@@ -30,6 +30,15 @@ const PLAIN: Recency = Recency::Within(Duration::from_secs(5));
 /// The limit on a read's wait, and on the time that a save takes to reach a secondary.
 const BAR: Duration = Duration::from_millis(200);
 
+/// How long a parent may save up pushes for a follower that nobody reads (rule Q10).
+const SLOW_PACE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Followers {
+    Read,
+    Unread,
+}
+
 /// The servers that the fault hits.
 #[derive(Clone, Copy, Debug)]
 pub enum Victims {
@@ -89,7 +98,17 @@ impl CacheTrial {
         (wait <= BAR || matches!(self.victims, Victims::Members)) && figures.current_after <= ONSET
     }
 
+    /// The worse figures of two runs: one in which the followers are all read, and one in which only the load reads.
     pub fn run(self, home: &str, length: Duration, seed: u64) -> CacheFigures {
+        self.run_with(Followers::Read, home, length, seed).worst(self.run_with(
+            Followers::Unread,
+            home,
+            length,
+            seed,
+        ))
+    }
+
+    fn run_with(self, demand: Followers, home: &str, length: Duration, seed: u64) -> CacheFigures {
         let mut shape = Shape { memberless: 1, ..Shape::tidewater(home) };
         shape.secondaries = sites(&shape).flat_map(|site| [site; SECONDARIES_A_SITE]).collect();
         let mut sim = Sim::new(seed, shape, Detail::Nothing);
@@ -97,7 +116,9 @@ impl CacheTrial {
         let ages = listen_to_surveys(&mut sim);
         let followers = Victims::First(2).among(&sim);
         while sim.now() < WARM_UP + ONSET {
-            keep_awake(&mut sim, &followers);
+            if demand == Followers::Read {
+                keep_awake(&mut sim, &followers);
+            }
             tick(&mut sim);
         }
 
@@ -110,9 +131,14 @@ impl CacheTrial {
             for server in sim.shape.primaries().iter().chain(&watched) {
                 sim.inject_from_user(sim.auditor(), *server, Message::Reads(ToReads::GetStatus(Tag(0))));
             }
-            keep_awake(&mut sim, &watched);
+            // Readers come to the unread followers at the end, and must soon find them as current as any.
+            let left = began + length - sim.now();
+            if demand == Followers::Read || left <= 2 * BAR {
+                keep_awake(&mut sim, &watched);
+            }
             tick(&mut sim);
-            if trailing(&ages.borrow(), &watched) > BAR {
+            let bar = if demand == Followers::Read || left <= BAR { BAR } else { BAR + SLOW_PACE };
+            if trailing(&ages.borrow(), &watched) > bar {
                 current_after = sim.now() - began;
             }
         }
@@ -141,7 +167,7 @@ fn tick(sim: &mut Sim) {
     }
 }
 
-/// Reads at each of these servers often enough that it replays. One with no reader may lag, since its next reader waits for news.
+/// Reads at each of these servers often enough that it replays.
 fn keep_awake(sim: &mut Sim, servers: &[ServerId]) {
     let (user, turn) = (sim.auditor(), (sim.now().as_millis() / TICK.as_millis()) as usize);
     let session =

@@ -188,6 +188,50 @@ fn a_recovery_joins_the_changes_that_a_keeper_has_to_the_old_nodes_of_the_backup
     }
 }
 
+/// Rule Q10. The only keeper's cache has dropped a change that the backups lack.
+#[test]
+fn a_recovery_names_a_keeper_that_has_lost_a_change_and_goes_on_once_it_is_left_out() {
+    let mut sim = with_followers_at(&[0]);
+    save(&mut sim, 1, 100);
+    sim.run_for(secs(25));
+    let backups = [0, 1, 2, 3].map(|id| sim.back_up(ServerId(id)));
+    let call = sim.ask(1, Ask::Save(sim.file("evicted"), vec![1].into(), keel_proof::Condition::Always));
+    assert!(sim.wait(call).outcome().is_some());
+    sim.run_for(secs(25));
+    backups.iter().for_each(|backup| sim.roll_back(backup));
+    assert!(sim.drop_nodes_with(ServerId(4), "evicted") > 0);
+    start(&mut sim, 0..4);
+    sim.run_for(secs(10));
+    let why = format!("{:?}", recover(&mut sim, &[]).unwrap_err());
+    assert!(
+        why.contains(&format!(
+            "to fetch the highest header from {}",
+            sim.directory.servers[&ServerId(4)].name
+        )),
+        "{why}"
+    );
+    recover(&mut sim, &[ServerId(4)]).unwrap();
+    assert_eq!(save(&mut sim, 1, 100), VersionNumber(2));
+}
+
+/// The storm of seed 9101309 once came to this by luck.
+#[test]
+fn a_listing_that_begins_as_the_power_returns_is_answered_though_a_members_index_is_damaged() {
+    for member in servers(0..4) {
+        let mut sim = with_followers_at(&[0, 2]);
+        save(&mut sim, 1, 100);
+        sim.run_for(secs(25));
+        servers(0..6).into_iter().for_each(|server| sim.cut_power(server));
+        sim.damage(member, keel_sim::Damage::Index);
+        start(&mut sim, 0..6);
+        let (began, list) = (sim.now(), Ask::List(sim.projects[0], Recency::Fresh));
+        assert!(sim.call(3, list).told().is_some(), "s{member}");
+        assert!(sim.run_until(secs(20), |sim| sim.has_voted_since(member, began)));
+        assert!(sim.rare.contains_key(&RareEvent::CaughtUpByCopy), "the damage had no effect");
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
 #[test]
 fn a_ring_whose_members_are_all_restored_is_recovered_and_uses_no_number_twice() {
     let mut sim = with_followers_at(&[0, 2]);

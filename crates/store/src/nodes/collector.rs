@@ -62,6 +62,8 @@ pub struct Collection {
     pub collector: Collector,
     pub ring: RingId,
     pub header: Header,
+    /// The root of the state that a cache keeps for a recovery.
+    pub kept: Option<Hash>,
     /// The size of the checkpoint's new nodes.
     pub written: usize,
 }
@@ -130,7 +132,7 @@ impl Collection {
             Ok(())
         } else {
             progress.checkpoints += checkpoints;
-            progress.step(nodes, (self.ring, &self.header), self.written, config)
+            progress.step(nodes, (self.ring, &self.header, self.kept), self.written, config)
         }
     }
 }
@@ -139,13 +141,13 @@ impl Progress {
     fn step(
         &mut self,
         nodes: &Nodes,
-        (ring, header): (RingId, &Header),
+        (ring, header, kept): (RingId, &Header, Option<Hash>),
         written: usize,
         config: &Config,
     ) -> io::Result<()> {
         let (archive, root) = (&*nodes.archive(ring), header.root);
         let is_cache = config.role == Role::Secondary && ring != RingId::CATALOG;
-        let is_rootless = is_cache && archive.read(&root)?.is_none();
+        let is_rootless = is_cache && kept.is_none() && archive.read(&root)?.is_none();
         self.rootless = if is_rootless { self.rootless + 1 } else { 0 };
         if self.rootless >= ROOTLESS_CHECKPOINTS {
             *self = Self::default();
@@ -156,7 +158,7 @@ impl Progress {
         self.victims.retain(|victim| archive.has(*victim));
         if self.is_due(archive, root) {
             self.round = (root, self.checkpoints);
-            match self.choose_victims(archive, root, is_cache) {
+            match self.choose_victims(archive, root, kept, is_cache) {
                 Ok(serial) => {
                     nodes.evict(ring, |node| node.serial() <= serial && !self.is_live(Tag::of(&node.hash())))
                 }
@@ -196,11 +198,19 @@ impl Progress {
     }
 
     /// Marks the live nodes, and picks the segments to retire. Returns the root's serial number.
-    fn choose_victims(&mut self, archive: &Archive, root: Hash, is_cache: bool) -> Result<u64, MissingNode> {
+    fn choose_victims(
+        &mut self,
+        archive: &Archive,
+        root: Hash,
+        kept: Option<Hash>,
+        is_cache: bool,
+    ) -> Result<u64, MissingNode> {
         let (source, mut live) = (Uncached(archive), Vec::new());
         let serial = source.node(&root)?.serial();
         if is_cache {
-            map::each_held_hash(&source, root, |hash| live.push(Tag::of(hash)));
+            for root in kept.filter(|kept| *kept != root).into_iter().chain([root]) {
+                map::each_held_hash(&source, root, |hash| live.push(Tag::of(hash)));
+            }
         } else {
             map::each_hash(&source, root, |hash| live.push(Tag::of(hash)))?;
         }
@@ -208,6 +218,7 @@ impl Progress {
         archive.stop_reading_again();
         // A segment is reinstated if a live node is in no other, so those that a cache never had must not count.
         if is_cache {
+            live.dedup();
             live.retain(|tag| archive.may_have(*tag));
         }
         let mut segments = archive.weigh(&live);

@@ -92,3 +92,26 @@ fn a_cache_that_takes_only_headers_soon_forgets_its_old_nodes() {
         checkpoint_and_collect(&running, at(&server, height, &stored(&running, &elsewhere)));
     }
 }
+
+#[test]
+fn the_state_that_a_cache_keeps_outlives_later_headers_and_a_restart() {
+    let server = secondary();
+    let running = server.start();
+    let old = saved(&State::empty(running.store.disk().nodes(CACHED)), 0..4000);
+    let member = std::sync::Arc::new(MemoryNodes::default());
+    for height in 1..30 {
+        // The later states' nodes are fetched, and give the collector work.
+        let elsewhere = saved(&State::empty(member.clone()), 10_000 * height..10_000 * height + 4000);
+        let nodes =
+            elsewhere.map().unflushed().iter().map(|node| (node.hash(), node.bytes().clone())).collect();
+        if height > 12 {
+            running.store.write(Part::Reads, Write::Nodes(CACHED, nodes));
+        }
+        running.store.write(Part::Reads, Write::Keeping(CACHED, Some(at(&server, 0, &old).into())));
+        checkpoint_and_collect(&running, at(&server, height, &stored(&running, &elsewhere)));
+    }
+    drop(running);
+    let running = server.start();
+    assert_eq!(running.recovered.keeping[&CACHED].as_ref().unwrap().header.root, old.root());
+    assert!((0..4000).all(|nth| stored(&running, &old).latest(&key(nth)).is_ok()));
+}
