@@ -29,12 +29,12 @@ struct Proven {
 
 impl<T: Transport> Operator<T> {
     /// A primary's whole report. `None` if some page does not come, or if the server sends more than it can prove.
-    pub(crate) async fn report_of(&self, server: ServerId) -> Option<Report> {
+    pub(crate) async fn report_of(&self, server: ServerId, first: Question) -> Option<Report> {
         let ask = async |question| match self.ask_each(&[server], &question).await.pop()?.1.reply {
             Reply::Report(page) if page.seats.len() + page.epoch_changes.len() <= PAGE_ITEMS => Some(*page),
             _ => None,
         };
-        let (mut whole, mut proven) = (ask(Question::Seats).await?, Proven::default());
+        let (mut whole, mut proven) = (ask(first).await?, Proven::default());
         let (mut pages, mut counted) = (1, (0, 0));
         while let Some(cursor) = whole.next {
             self.count(&mut proven, &whole.epoch_changes[counted.0..], &whole.seats[counted.1..]);

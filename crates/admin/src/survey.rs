@@ -13,7 +13,7 @@ use keel_proof::{
 };
 use keel_proof::{Command, Order, SignedTestimony};
 use keel_proof::{Directory, EpochChange, ProvenOrder, Reservation, Verified, Verifier, View};
-use keel_wire::admin::{Activity, Doubt, Handicap, Holdings, Inventory, Report, SeatReport};
+use keel_wire::admin::{Activity, Cursor, Doubt, Handicap, Holdings, Inventory, Report, SeatReport};
 use keel_wire::reply::Reply;
 
 use crate::pages::epoch_changes_of;
@@ -82,9 +82,21 @@ pub struct Seat {
 
 impl<T: Transport> Operator<T> {
     pub async fn survey(&self) -> Survey {
+        self.survey_from(Question::Seats).await
+    }
+
+    /// A survey that lets the rings with no project rest, since it waits for no new certificate.
+    pub(crate) async fn survey_in_passing(&self) -> Survey {
+        self.survey_from(Question::MoreSeats(Cursor::EpochChange(Epoch(0), RingId::CATALOG))).await
+    }
+
+    async fn survey_from(&self, first: Question) -> Survey {
         let primaries: Vec<_> = self.directory.primaries().map(|server| server.id).collect();
-        let heard =
-            join_all(primaries.into_iter().map(async |server| Some((server, self.report_of(server).await?))));
+        let heard = join_all(
+            primaries
+                .into_iter()
+                .map(async |server| Some((server, self.report_of(server, first.clone()).await?))),
+        );
         let mut reports = BTreeMap::from_iter(heard.await.into_iter().flatten());
         let offered =
             |(server, report): (&ServerId, &Report)| Some((*server, self.offered(*server, report)?));

@@ -1,8 +1,12 @@
 //! Heartbeats. One message tells another primary of our progress in every ring that we share with it.
+//!
+//! Most primaries of a large cluster are in no ring that has a project. Between two that share no other ring, a heartbeat
+//! counts for [`REST`] longer, and is sent that much less often.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use keel_machine::{Action, Peer};
+use keel_machine::{Action, Instant, Peer};
 use keel_proof::{Hash, ServerId};
 use keel_wire::Message;
 use keel_wire::consensus::{Progress, Pulse, ToConsensus, ToMember};
@@ -10,13 +14,25 @@ use keel_wire::consensus::{Progress, Pulse, ToConsensus, ToMember};
 use crate::ctx::Ctx;
 use crate::replica::Replica;
 use crate::replicas::{Replicas, Source};
+use crate::timers::HEARTBEAT;
 
-pub(crate) fn send(ctx: &mut Ctx, replicas: &Replicas) {
+const REST: Duration = Duration::from_millis(900);
+
+/// `rested` is when every peer was last sent one.
+pub(crate) fn send(ctx: &mut Ctx, replicas: &Replicas, rested: &mut Instant) {
+    let is_for_all = ctx.instant().since(*rested) >= REST + HEARTBEAT / 2;
+    if is_for_all {
+        *rested = ctx.instant();
+    }
+    let seats = || replicas.iter().filter(|replica| replica.is_member());
+    let awake = seats().filter(|replica| is_for_all || !replica.may_rest(ctx));
+    let due = BTreeSet::from_iter(awake.flat_map(|replica| replica.audience(ctx.instant())));
     let mut heartbeats = BTreeMap::<ServerId, Vec<Progress>>::new();
-    for replica in replicas.iter().filter(|replica| replica.is_member()) {
+    for replica in seats().filter(|_| !due.is_empty()) {
         let progress = replica.progress(ctx);
         replica
             .audience(ctx.instant())
+            .filter(|server| due.contains(server))
             .for_each(|server| heartbeats.entry(server).or_default().push(progress));
     }
     let led = replicas.iter().filter(|replica| !ctx.is_overloaded() && replica.owes_a_pulse(ctx.now.instant));
@@ -46,10 +62,12 @@ fn send_to(ctx: &mut Ctx, server: ServerId, rings: Vec<Progress>) {
 /// Passes a heartbeat to each of its rings. A heartbeat for a ring that we do not know opens a replica, which is
 /// how a server that lost its disk finds the rings that it joined after the founding.
 pub(crate) fn hear(ctx: &mut Ctx, replicas: &mut Replicas, from: ServerId, rings: Vec<Progress>) {
+    let is_unused = |it: &Progress| replicas.get(it.ring).is_some_and(Replica::is_unused);
+    let rest = if rings.iter().all(is_unused) { REST } else { Duration::ZERO };
     let mut unknown = None;
     for progress in rings {
         match replicas.open(ctx, progress.ring) {
-            Some(replica) => replica.on_heartbeat(ctx, from, progress),
+            Some(replica) => replica.on_heartbeat(ctx, from, progress, rest),
             None => unknown = Some(progress.ring),
         }
     }

@@ -543,7 +543,7 @@ impl Machine for Consensus {
             self.timers.is_unsettled = self.timers.is_unsettled || !replica.is_settled();
         });
         if sends_heartbeats {
-            heartbeat::send(ctx, &self.replicas);
+            heartbeat::send(ctx, &self.replicas, &mut self.timers.last_beat_for_all);
             self.timers.is_unsettled |= !ctx.vitals.pulsed.is_empty();
         }
         self.start_child_rings(now, out);

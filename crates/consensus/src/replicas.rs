@@ -92,6 +92,10 @@ impl Replicas {
         self.all.values_mut().map(Box::as_mut)
     }
 
+    pub fn get(&self, ring: RingId) -> Option<&Replica> {
+        self.all.get(&ring).map(Box::as_ref)
+    }
+
     pub fn get_mut(&mut self, ring: RingId) -> Option<&mut Replica> {
         let replica = self.all.get_mut(&ring)?;
         self.touched.insert(ring);

@@ -17,6 +17,8 @@ const UNSETTLED: Duration = Duration::from_millis(50);
 pub(crate) struct Timers {
     last_run: Instant,
     next_heartbeat: Instant,
+    /// When the heartbeats last went to every peer, those that may rest too.
+    pub last_beat_for_all: Instant,
     /// Whether any ring has been found unsettled since the last run.
     pub is_unsettled: bool,
     /// When the machine was last called. `None` before its first call.
@@ -30,6 +32,7 @@ impl Timers {
         Self {
             last_run: now,
             next_heartbeat: now,
+            last_beat_for_all: now,
             is_unsettled: false,
             last_call: None,
             stall: Duration::ZERO,

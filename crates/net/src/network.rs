@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 
 use crate::accept::{Acceptor, Clients, Servers};
 use crate::sockets::Threads;
-use crate::unlisted::{BETWEEN_CALLS, Showings, to_call};
+use crate::unlisted::{Showings, pause, to_call};
 use crate::{Buffers, Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Refusal, Sockets, Wan};
 
 /// The servers that have said that they do not list us, and have had no answer yet.
@@ -77,8 +77,9 @@ impl Network {
                     .for_each(|to| network.warm(to, Lane::Votes));
                 let refusers = std::mem::take(&mut *network.refusers.lock());
                 showings.answer(refusers, &directory, &network.endpoint);
+                let pause = pause(&directory, &network.endpoint);
                 drop(network);
-                tokio::time::sleep(BETWEEN_CALLS).await;
+                tokio::time::sleep(pause).await;
             }
         });
     }

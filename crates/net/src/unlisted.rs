@@ -12,7 +12,9 @@ use crate::dial::HANDSHAKE;
 use crate::{Dialled, Endpoint};
 
 /// How often the primaries are called, and their refusals answered.
-pub(crate) const BETWEEN_CALLS: Duration = Duration::from_millis(200);
+const BETWEEN_CALLS: Duration = Duration::from_millis(200);
+/// The same while every primary lists us, so that there is nothing to do.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 
 /// This bounds what a primary can make us send by refusing us.
 const BETWEEN_SHOWINGS: Duration = Duration::from_secs(1);
@@ -27,6 +29,10 @@ fn added<'a>(directory: &'a Directory, endpoint: &Endpoint) -> Option<&'a Server
         .values()
         .find(is_me)
         .filter(|_| !is_founder || catalogs.iter().any(|it| it.is_provisional))
+}
+
+pub(crate) fn pause(directory: &Directory, endpoint: &Endpoint) -> Duration {
+    if added(directory, endpoint).is_some() { BETWEEN_CALLS } else { BETWEEN_LOOKS }
 }
 
 /// The primaries that we dial even with nothing to send, so that one which does not list us says so. That falls to the

@@ -28,6 +28,8 @@ pub struct Shape {
     pub projects: usize,
     /// How many of the last projects are not created, until [`crate::Sim::create_project`] is called.
     pub unused_rings: usize,
+    /// Whether those rings are founded on the spares, of which there must be one at each site.
+    pub unused_on_spares: bool,
     /// The site of each secondary. They are numbered after the primaries.
     pub secondaries: Vec<SiteId>,
     /// The site of each primary that is in no ring at first. They are numbered after the secondaries.
@@ -68,6 +70,7 @@ impl Shape {
             users_a_site: 1,
             projects: 1,
             unused_rings: 0,
+            unused_on_spares: false,
             secondaries: vec![SiteId(0); 2],
             spares: Vec::new(),
             twins: Vec::new(),
@@ -140,11 +143,19 @@ impl Shape {
             identity: *identity,
             voting: VotingKeys::make(|kind| key(kind, id.0)).public().of(ring),
         };
+        let group = |ring: RingId| {
+            let is_unused = ring.0 as usize + self.unused_rings > self.projects;
+            if is_unused && self.unused_on_spares {
+                &servers[self.spare(0).0 as usize..]
+            } else {
+                &servers[..]
+            }
+        };
         let plan = |ring: RingId| RingPlan {
             ring,
             appointment: None,
             members: (0..self.sites())
-                .map(|nth| member(ring, &servers[(ring.0 as usize + nth) % self.sites()]))
+                .map(|nth| member(ring, &group(ring)[(ring.0 as usize + nth) % self.sites()]))
                 .collect(),
             ruleset: keel_proof::Ruleset::NEWEST,
         };

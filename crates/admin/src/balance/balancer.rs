@@ -11,9 +11,10 @@ use futures_util::future::{join, join_all};
 use keel_client::{Pick, Recency, User};
 use keel_proof::balance::{Change, Decision, Policy, Status};
 use keel_proof::catalog::{Record, decision_key, in_runs, policy_order_key};
-use keel_proof::{Command, Epoch, Op, Order, ProvenOrder, RingId, Ruleset, Time};
+use keel_proof::{Command, Directory, Epoch, Op, Order, ProvenOrder, RingId, Ruleset, Time};
 use keel_wire::admin::Instruction;
 
+use super::news::News;
 use super::{Observer, decisions};
 use crate::{Error, Operator, Remote, RingSurvey, Survey, Transport};
 
@@ -30,6 +31,7 @@ const LONGEST_WAIT_FOR_PRIMARIES: Duration = Duration::from_secs(8);
 pub struct Balancer {
     operator: Operator<Remote>,
     observer: Observer,
+    news: News,
     /// The newest epoch of the catalog that this job has shown to each ring.
     shown: BTreeMap<RingId, Epoch>,
     last_decided: Time,
@@ -41,6 +43,7 @@ impl Balancer {
         Self {
             operator: Operator::remote(user),
             observer: Observer::default(),
+            news: News::default(),
             shown: BTreeMap::new(),
             last_decided: Time(0),
         }
@@ -61,8 +64,7 @@ impl Balancer {
         if takes_brisk_reports && operator.transport.now().since(self.last_decided) < period * BRISK_PERIODS {
             return policy.limits.brisk_period();
         }
-        let for_primaries = WAIT_FOR_EACH_PRIMARY * operator.directory.primaries().count() as u32;
-        period.max(for_primaries.min(LONGEST_WAIT_FOR_PRIMARIES))
+        usual_spacing(policy, &operator.directory)
     }
 
     /// One round. A round that fails leaves nothing to clean up.
@@ -78,10 +80,16 @@ impl Balancer {
             operator.transport.now(),
             Vec::from_iter(operator.directory.primaries().map(|server| server.id)),
         );
-        let (survey, holdings) = join(operator.survey(), operator.holdings(&primaries)).await;
+        let (survey, holdings) = join(operator.survey_in_passing(), operator.holdings(&primaries)).await;
         let observation = self.observer.observe(&operator.directory, (asked, &survey), &holdings);
+        self.news.take_in(asked, policy, &survey, &observation);
+        let is_due = self.news.is_report_due(asked, usual_spacing(policy, &operator.directory));
         let report_and_carry_out = async {
-            let reported = operator.transport.submit(Op::Observe(Box::new(observation))).await;
+            let reported = if is_due {
+                operator.transport.submit(Op::Observe(Box::new(observation))).await.map(drop)
+            } else {
+                Ok(())
+            };
             // Our own report may have led to a decision.
             let all = decisions(user, Recency::NEVER_BACKWARD).await?;
             let carried = self.carry_out(policy, &survey, &all).await;
@@ -93,6 +101,8 @@ impl Balancer {
         let now = self.operator.transport.now();
         self.last_decided =
             all.iter().map(|it| it.time).filter(|time| *time <= now).max().unwrap_or_default();
+        let is_any_open = all.iter().any(|it| it.status == Status::Open);
+        self.news.note(if is_any_open { now } else { self.last_decided });
         result
     }
 
@@ -164,4 +174,9 @@ impl Balancer {
             Error::Signing("a decision's proof is too large; run `keel admin balance set`".into())
         })
     }
+}
+
+fn usual_spacing(policy: &Policy, directory: &Directory) -> Duration {
+    let for_primaries = WAIT_FOR_EACH_PRIMARY * directory.primaries().count() as u32;
+    policy.limits.period().max(for_primaries.min(LONGEST_WAIT_FOR_PRIMARIES))
 }

@@ -2,6 +2,7 @@
 //! cluster, and carrying out the catalog's decisions. `docs/inside/balancing.md` has the design.
 
 mod balancer;
+mod news;
 mod observer;
 
 use keel_client::{Client, Paging, Recency, User};

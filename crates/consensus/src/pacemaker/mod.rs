@@ -229,10 +229,17 @@ impl Pacemaker {
         self.leader_cheated
     }
 
-    pub fn on_heartbeat(&mut self, ctx: &mut Ctx, from: ServerId, progress: Progress, our_height: Height) {
+    pub fn on_heartbeat(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        progress: Progress,
+        our_height: Height,
+        rest: Duration,
+    ) {
         let is_member = self.committee.member(from).is_ok();
         if is_member || progress.epoch > self.committee.epoch {
-            self.peers.hear(ctx.now, from, progress, our_height);
+            self.peers.hear(ctx.now, from, progress, our_height, rest);
         }
         if is_member && progress.epoch == self.committee.epoch {
             self.on_member_entered(ctx, from, progress.view);

@@ -49,7 +49,15 @@ struct Heard {
 }
 
 impl Peers {
-    pub fn hear(&mut self, now: Instant, from: ServerId, progress: Progress, our_height: Height) {
+    /// The heartbeat counts as if it had come again after `rest`.
+    pub fn hear(
+        &mut self,
+        now: Instant,
+        from: ServerId,
+        progress: Progress,
+        our_height: Height,
+        rest: Duration,
+    ) {
         let heard = self.heard.entry(from).or_insert(Heard {
             at: now,
             latest: progress,
@@ -58,17 +66,17 @@ impl Peers {
             mark: (our_height, now),
             trailed: now,
         });
-        heard.at = now;
+        heard.at = now + rest;
         if now.since(heard.mark.1) > TRAILING {
             heard.trailed = now;
         }
         if progress.certified >= heard.mark.0.min(our_height) {
-            heard.mark = (our_height, now);
+            heard.mark = (our_height, now + rest);
         }
         heard.earlier = std::mem::replace(&mut heard.latest, progress);
         if progress.fit {
             let run = heard.fit.filter(|(_, last)| now.since(*last) <= SILENCE);
-            heard.fit = Some((run.map_or(now, |(first, _)| first), now));
+            heard.fit = Some((run.map_or(now, |(first, _)| first), now + rest));
         }
     }
 

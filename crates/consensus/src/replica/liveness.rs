@@ -1,5 +1,7 @@
 //! The replica's side of the [`crate::pacemaker`]: it runs the pacemaker's rules, and carries out their effects.
 
+use std::time::Duration;
+
 use keel_machine::Instant;
 use keel_proof::ServerId;
 use keel_wire::consensus::{Progress, ToMember};
@@ -24,9 +26,20 @@ impl Replica {
         self.apply_pacemaker_effects(ctx, effects);
     }
 
-    pub fn on_heartbeat(&mut self, ctx: &mut Ctx, from: ServerId, progress: Progress) {
+    pub fn on_heartbeat(&mut self, ctx: &mut Ctx, from: ServerId, progress: Progress, rest: Duration) {
         let height = self.blocks.height();
-        self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_heartbeat(ctx, from, progress, height));
+        self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_heartbeat(ctx, from, progress, height, rest));
+    }
+
+    /// Whether this is a ring for projects that has never had one.
+    pub fn is_unused(&self) -> bool {
+        let last = self.blocks.last();
+        self.blocks.certificate().is_some() && keel_machine::is_unused(&last.header, &last.state)
+    }
+
+    /// Whether nobody needs prompt news of us in this ring.
+    pub fn may_rest(&self, ctx: &Ctx) -> bool {
+        self.is_unused() && self.watched_until <= ctx.instant() && self.is_settled() && self.may_vote(ctx)
     }
 
     pub fn on_closed(&mut self, now: Instant, server: ServerId) {

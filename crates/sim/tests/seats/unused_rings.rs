@@ -82,3 +82,50 @@ fn an_unused_ring_replaces_a_dead_leader_at_once_and_one_that_proposes_nothing_i
     });
     assert!(sim.run_until(Duration::from_secs(5), |sim| sim.leader(UNUSED) != LEADER));
 }
+
+/// The unused ring's members are in no other ring.
+fn with_a_resting_group() -> Sim {
+    let spares = (0..4).map(keel_proof::SiteId).collect();
+    let shape =
+        Shape { projects: 2, unused_rings: 1, unused_on_spares: true, spares, ..Shape::tolerating(1) };
+    let mut sim = Sim::new(0, shape, Detail::Nothing);
+    sim.run_for(Duration::from_millis(20_500) - sim.now());
+    sim
+}
+
+#[test]
+fn a_group_with_no_project_sends_few_heartbeats_and_suspects_nobody_as_it_rests_and_wakes() {
+    for phase_ms in (0..1000).step_by(170) {
+        let (mut sim, heartbeats) = (with_a_resting_group(), Rc::new(Cell::new(0)));
+        let (counted, leader) = (Rc::clone(&heartbeats), sim.leader(UNUSED));
+        sim.lose(move |from, _, message| {
+            let is_heartbeat = matches!(message, Message::Consensus(ToConsensus::Heartbeat(..)));
+            counted.update(|count| count + u32::from(is_heartbeat && from == keel_sim::Node::Server(leader)));
+            false
+        });
+        sim.run_for(Duration::from_secs(20));
+        assert_eq!(heartbeats.get(), 3 * 20);
+
+        sim.run_for(Duration::from_millis(phase_ms));
+        let began = sim.now();
+        sim.create_project(UNUSED);
+        assert!(sim.now() - began < Duration::from_millis(1500), "three updates and a read");
+        heartbeats.set(0);
+        sim.run_for(Duration::from_secs(5));
+        assert!(heartbeats.get() >= 3 * 49);
+        assert_eq!(sim.rare.get(&RareEvent::ComplainedLeaderGone), None);
+        assert_eq!((sim.leader(UNUSED), sim.check()), (leader, Ok(())));
+    }
+}
+
+#[test]
+fn a_group_with_no_project_replaces_a_paused_leader_and_gives_it_the_lead_back() {
+    let mut sim = with_a_resting_group();
+    let leader = sim.leader(UNUSED);
+    sim.pause(leader);
+    assert!(sim.run_until(Duration::from_secs(2), |sim| sim.leader(UNUSED) != leader));
+    sim.kill(leader);
+    sim.start(leader);
+    assert!(sim.run_until(Duration::from_secs(120), |sim| sim.leader(UNUSED) == leader));
+    assert_eq!(sim.check(), Ok(()));
+}
