@@ -5,7 +5,7 @@
 //! not pushed a moment later, that peer becomes our parent. We return to a better candidate once its ban has ended
 //! and it shows a current header.
 //!
-//! A parent may lag a little once. We leave a parent that does so repeatedly, or that was caught in any lie.
+//! A parent may lag a little once. It does so too if it keeps a reader waiting. We leave a parent that lags repeatedly, or that was caught in any lie.
 //!
 //! An idle ring still certifies an empty block each second. While those blocks keep coming, the parent cannot be
 //! hiding much, so we renew and probe less often.
@@ -76,6 +76,8 @@ pub struct Parent {
     lag: Duration,
     calm_at: Instant,
     probation_ends: Instant,
+    /// A height that a reader waits for, and when the parent is late with it.
+    hurried: Option<(Height, Instant)>,
     gaps: u32,
     failed_fetches: u32,
     /// What the parent was last asked for.
@@ -123,6 +125,7 @@ impl Parent {
             lag: LAG,
             calm_at: ctx.now.instant,
             probation_ends: Instant::default(),
+            hurried: None,
             gaps: 0,
             failed_fetches: 0,
             wish: Wish::EVERYTHING,
@@ -229,11 +232,12 @@ impl Parent {
 
     /// Asks the parent to push this height early, if it is a member at our site. A secondary pushes quickly anyway,
     /// and a request to another site would come too late.
-    pub fn hurry(&self, ctx: &mut Ctx, height: Height) {
+    pub fn hurry(&mut self, ctx: &mut Ctx, height: Height) {
         if ctx.topology.is_primary(self.server)
             && ctx.topology.site_of(self.server) == Some(ctx.topology.site)
         {
             ctx.send(self.server, ToMirror::Hurry(height));
+            self.hurried.get_or_insert((height, ctx.after(HABITUAL_LAG)));
         }
     }
 
@@ -277,6 +281,7 @@ impl Parent {
         (self.server, self.resync, self.copy_rests_until) = (server, true, Instant::default());
         (self.probation_ends, self.idle_until, self.gaps) = (Instant::default(), Instant::default(), 0);
         (self.failed_fetches, self.settles_at) = (0, Instant::default());
+        self.hurried = None;
         self.ahead.clear();
     }
 
@@ -299,7 +304,7 @@ impl Parent {
     }
 
     pub fn deadline(&self) -> Instant {
-        let late = self.ahead.values().map(|peer_tip| peer_tip.due);
+        let late = self.ahead.values().map(|peer_tip| peer_tip.due).chain(self.hurried.map(|(_, due)| due));
         late.chain(self.resync.then_some(self.resync_rests_until)).fold(self.next_tick(), Instant::min)
     }
 
@@ -310,7 +315,14 @@ impl Parent {
         if ctx.is_liar(self.server) && self.candidates.iter().any(|candidate| !self.shuns(ctx, *candidate)) {
             self.leave(ctx, Offence::Lied);
         }
-        let tick = ctx.passed(self.next_tick());
+        self.hurried.take_if(|(wanted, _)| Some(*wanted) <= held);
+        // The reader may have made the height up, so only a probe can convict the parent.
+        let is_overdue = self.hurried.take_if(|(_, due)| ctx.passed(*due)).is_some();
+        let begins_probation = is_overdue && ctx.passed(self.probation_ends);
+        if is_overdue {
+            self.probation_ends = ctx.after(PROBATION);
+        }
+        let tick = begins_probation || ctx.passed(self.next_tick());
         if tick {
             self.tick = ctx.after(TICK);
             self.candidates = ctx.topology.candidates(epoch_chain.committee());

@@ -188,7 +188,7 @@ impl Mirror {
                     following.storing_updates = std::mem::take(&mut following.updates);
                     following.storing = Some(self.kept.checkpoint(ctx, ours));
                 }
-                self.kept.on_skip(ctx, ours, self.is_keeper);
+                self.kept.on_skip(ctx, ours, &snapshot, self.is_keeper);
                 following.fill = None;
             }
         }

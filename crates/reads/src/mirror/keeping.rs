@@ -13,7 +13,7 @@ use super::Mirror;
 use crate::chain::Chain;
 use crate::ctx::Ctx;
 
-/// How long a former keeper holds on to its state, while the one that has taken over fills.
+/// How long a former keeper holds on to its state, while the one that has taken over fills. A recovery ends that too.
 const HANDOVER: Duration = Duration::from_secs(600);
 
 pub enum Kept {
@@ -24,14 +24,17 @@ pub enum Kept {
 }
 
 impl Kept {
-    /// We take a header without the blocks that lead there from `ours`.
-    pub fn on_skip(&mut self, ctx: &Ctx, ours: Option<&Snapshot>, is_keeper: bool) {
-        match (&mut *self, ours) {
-            (Self::Newest, Some(ours)) => *self = Self::Earlier(Box::new(Chain::new(ours.clone())), None),
-            (Self::Earlier(_, until), _) if is_keeper => *until = None,
-            (Self::Earlier(_, until @ None), _) => *until = Some(ctx.after(HANDOVER)),
-            (Self::Earlier(_, Some(until)), _) if !ctx.passed(*until) => {}
-            _ => *self = Self::Nothing,
+    /// We take the header of `next` without the blocks that lead there from `ours`.
+    pub fn on_skip(&mut self, ctx: &Ctx, ours: Option<&Snapshot>, next: &Snapshot, is_keeper: bool) {
+        if let (Self::Newest, Some(ours)) = (&*self, ours) {
+            *self = Self::Earlier(Box::new(Chain::new(ours.clone())), None);
+        }
+        let Self::Earlier(chain, until) = self else { return };
+        let era = |of: &Snapshot| next.epoch_chain.committee_at(of.certificate.header.epoch).map(|it| it.era);
+        if is_keeper {
+            *until = None;
+        } else if ctx.passed(*until.get_or_insert(ctx.after(HANDOVER))) || era(&chain.snapshot) != era(next) {
+            *self = Self::Nothing;
         }
     }
 

@@ -211,7 +211,7 @@ fn a_recovery_names_a_keeper_that_has_lost_a_change_and_goes_on_once_it_is_left_
         "{why}"
     );
     recover(&mut sim, &[ServerId(4)]).unwrap();
-    assert_eq!(save(&mut sim, 1, 100), VersionNumber(2));
+    assert_eq!(save(&mut sim, 1, 100).count(), 2);
 }
 
 /// The storm of seed 9101309 once came to this by luck.
