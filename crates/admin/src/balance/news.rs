@@ -13,6 +13,8 @@ use crate::Survey;
 
 /// Reports go on for this many rounds after the last news. The planner's averages have settled by then.
 const ROUNDS_AFTER_NEWS: u32 = 20;
+/// The same after a primary was last silent, which is enough to say that it is back.
+const ROUNDS_AFTER_SILENCE: u32 = 3;
 /// Without news, members report in the first few of each so many rounds of the clock. That is long enough for a rate to last.
 const ROUTINE_ROUNDS: u128 = 6;
 const ROUTINE_EVERY: u128 = 100;
@@ -25,6 +27,7 @@ const STEP: u64 = 125;
 #[derive(Default)]
 pub(super) struct News {
     last: Time,
+    last_silence: Time,
     /// As of the last news of either.
     policy: Option<Policy>,
     levels: BTreeMap<ServerId, u64>,
@@ -50,19 +53,17 @@ impl News {
             loads.into_iter().map(|(server, load)| (server, level(&policy.limits, load, free(server))));
         self.take_in_levels(now, policy, levels.collect());
         if !observation.silent.is_empty() {
-            self.note(now);
+            self.last_silence = now;
         }
     }
 
     fn take_in_levels(&mut self, now: Time, policy: &Policy, levels: BTreeMap<ServerId, u64>) {
-        if self.policy.is_none() {
-            self.policy = Some(policy.clone());
-            self.levels = levels.keys().map(|server| (*server, LOWEST_LEVEL)).collect();
-        }
+        // A new primary matters only if another has something to give it.
+        let is_loaded = levels.values().any(|level| *level > LOWEST_LEVEL);
         let has_moved = |(server, level): (&ServerId, &u64)| {
-            self.levels.get(server).is_none_or(|before| before.abs_diff(*level) >= STEP)
+            self.levels.get(server).map_or(is_loaded, |before| before.abs_diff(*level) >= STEP)
         };
-        if self.policy.as_ref() != Some(policy) || levels.iter().any(has_moved) {
+        if self.policy.get_or_insert_with(|| policy.clone()) != policy || levels.iter().any(has_moved) {
             (self.last, self.policy) = (now, Some(policy.clone()));
             self.levels.extend(levels);
         }
@@ -71,7 +72,9 @@ impl News {
     /// `spacing` is the usual time between two rounds.
     pub fn is_report_due(&self, now: Time, spacing: Duration) -> bool {
         let round = u128::from(now.0) / spacing.as_micros();
-        now.since(self.last) < spacing * ROUNDS_AFTER_NEWS || round % ROUTINE_EVERY < ROUTINE_ROUNDS
+        now.since(self.last_silence) < spacing * ROUNDS_AFTER_SILENCE
+            || now.since(self.last) < spacing * ROUNDS_AFTER_NEWS
+            || round % ROUTINE_EVERY < ROUTINE_ROUNDS
     }
 }
 

@@ -5,7 +5,8 @@
 //! not pushed a moment later, that peer becomes our parent. We return to a better candidate once its ban has ended
 //! and it shows a current header.
 //!
-//! A parent may lag a little once. It does so too if it keeps a reader waiting. We leave a parent that lags repeatedly, or that was caught in any lie.
+//! A parent may lag a little once. We leave a parent that does so repeatedly, or while a reader waits, or that was caught
+//! in any lie.
 //!
 //! An idle ring still certifies an empty block each second. While those blocks keep coming, the parent cannot be
 //! hiding much, so we renew and probe less often.
@@ -78,6 +79,8 @@ pub struct Parent {
     probation_ends: Instant,
     /// A height that a reader waits for, and when the parent is late with it.
     hurried: Option<(Height, Instant)>,
+    /// The last such height that the parent was late with, until we have it.
+    overdue: Option<Height>,
     gaps: u32,
     failed_fetches: u32,
     /// What the parent was last asked for.
@@ -126,6 +129,7 @@ impl Parent {
             calm_at: ctx.now.instant,
             probation_ends: Instant::default(),
             hurried: None,
+            overdue: None,
             gaps: 0,
             failed_fetches: 0,
             wish: Wish::EVERYTHING,
@@ -281,7 +285,7 @@ impl Parent {
         (self.server, self.resync, self.copy_rests_until) = (server, true, Instant::default());
         (self.probation_ends, self.idle_until, self.gaps) = (Instant::default(), Instant::default(), 0);
         (self.failed_fetches, self.settles_at) = (0, Instant::default());
-        self.hurried = None;
+        (self.hurried, self.overdue) = (None, None);
         self.ahead.clear();
     }
 
@@ -315,14 +319,7 @@ impl Parent {
         if ctx.is_liar(self.server) && self.candidates.iter().any(|candidate| !self.shuns(ctx, *candidate)) {
             self.leave(ctx, Offence::Lied);
         }
-        self.hurried.take_if(|(wanted, _)| Some(*wanted) <= held);
-        // The reader may have made the height up, so only a probe can convict the parent.
-        let is_overdue = self.hurried.take_if(|(_, due)| ctx.passed(*due)).is_some();
-        let begins_probation = is_overdue && ctx.passed(self.probation_ends);
-        if is_overdue {
-            self.probation_ends = ctx.after(PROBATION);
-        }
-        let tick = begins_probation || ctx.passed(self.next_tick());
+        let tick = self.has_kept_a_reader_waiting(ctx, held) || ctx.passed(self.next_tick());
         if tick {
             self.tick = ctx.after(TICK);
             self.candidates = ctx.topology.candidates(epoch_chain.committee());
@@ -340,6 +337,14 @@ impl Parent {
             self.idle_tick = if idle { ctx.after(IDLE_TICK) } else { ctx.now.instant };
             ctx.send(self.server, ToMirror::Follow { held, mend: resync, idle, wish: self.wish });
         }
+    }
+
+    /// Whether to probe at once. The reader may have made the height up, so only a probe can convict the parent.
+    fn has_kept_a_reader_waiting(&mut self, ctx: &Ctx, held: Option<Height>) -> bool {
+        self.hurried.take_if(|(wanted, _)| Some(*wanted) <= held);
+        self.overdue.take_if(|wanted| Some(*wanted) <= held);
+        let Some((wanted, _)) = self.hurried.take_if(|(_, due)| ctx.passed(*due)) else { return false };
+        self.overdue.replace(wanted).is_none()
     }
 
     /// Probes the next of the usual peers, and others too if our header is old.
@@ -387,6 +392,10 @@ impl Parent {
     }
 
     fn peer_tip(&self, ctx: &Ctx, peer: ServerId, tip: Tip) -> PeerTip {
+        if self.overdue.is_some_and(|wanted| wanted <= tip.certificate.header.height) && self.is_strict(ctx) {
+            let due = ctx.after(ctx.topology.round_trip(self.server));
+            return PeerTip { tip, slightly_late: due, due };
+        }
         let slight = HABITUAL_LAG + ctx.topology.round_trip(self.server);
         let lag = if !ctx.passed(self.probation_ends) && self.is_strict(ctx) {
             slight.min(self.lag)
@@ -432,6 +441,7 @@ impl Parent {
                 let skipped = self.gaps > 0 && !ctx.passed(self.probation_ends);
                 self.shun(ctx, self.server, if skipped { Offence::Skipped } else { Offence::Slow });
                 self.adopt(peer);
+                self.resync_rests_until = ctx.now.instant;
                 self.double_allowed_lag(ctx);
             }
             Err(why) => ctx.blame(peer, why),
