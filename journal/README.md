@@ -88,6 +88,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Fresh reads at the site's member](fresh-reads-at-the-member.md): slower pushes, and links that were cold
 - [Reads on a shared loop](reads-on-a-shared-loop.md): try without waiting, and what a read still costs
 - [Rings with no project](rings-with-no-project.md): they rest, and groups do not fill in turn
+- [An idle cluster](an-idle-cluster.md): what balancing and heartbeats cost where nothing happens
 - [Abridged answers](abridged-answers.md): a read names what its client holds
 - [Moving large files](moving-large-files.md): one uplink, seven members
 - [Pushing every chunk](pushing-every-chunk.md): a tree while it is quicker, and windows that outlive files

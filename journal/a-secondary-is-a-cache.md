@@ -1,7 +1,7 @@
 # A secondary is a cache
 
 **Decided:** a secondary takes certified headers, and fetches the nodes that it lacks (rule Q10). One at each site, the *keeper*, still replays every block, on a partial map. A busy ring is read at the site's member, away from its home.
-**Status:** holds, but it saves far less than we hoped, and a keeper of a huge ring is dear. It amends [the trees of secondaries](the-trees-of-secondaries.md). **Code:** `reads/src/cache/`, `reads/src/mirror/caching.rs`, `proof/src/map/trail.rs`, `client/src/core/read/busy.rs`.
+**Status:** holds, with [SE2](bugs/SE2.md)'s rule for what a recovery is shown. It saves far less than we hoped, and a keeper of a huge ring is dear. It amends [the trees of secondaries](the-trees-of-secondaries.md). **Code:** `reads/src/cache/`, `reads/src/mirror/caching.rs`, `proof/src/map/trail.rs`, `client/src/core/read/busy.rs`.
 
 ## The problem
 
