@@ -43,7 +43,17 @@ A member now guarantees none whose predecessor waits in its pool. What that gain
 
 ## Figures
 
-None yet.
+6,000 files of 2 kB in a demo's seven members, on eight cores of a very busy machine. The cores were the limit, so go by the servers' processor time. Three runs each, taking turns:
+
+| `sync` | seconds | the servers' processor, s |
+|---|---|---|
+| `--keep-going`, which has no order | 4.4, 4.9, 7.1 | 6.8, 8.9, 9.6 |
+| a bundle | 7.0, 6.1, 11.2 | 11.1, 11.5, 14.7 |
+| in turns, across one boundary | 11.1, 23.7, 14.5 | 19.3, 34.0, 20.9 |
+
+**So both miss nine tenths of the rate** where the servers' processors are the limit. No idle machine was timed.
+A bundle writes each version twice, and looks up its names twice. The profile is flat, and about a fifth of it is on the thread that publishes, which makes the ring wait for some tenths of a second here.
+The client of the last row used half as much processor again, or twice. So some of its runs are still refused as early, for a reason that was not traced.
 
 ## What is left
 
@@ -61,12 +71,13 @@ Between rings, each change of ring costs a round trip, which misses the target f
 Only a commit across rings would end that: a reader of one ring would have to wait for, or finish, a step of another.
 
 **Costs.** A killed upload has saved nothing of its last 10,000 files. Their bytes need not travel again, and count against the quota for a day, or until their author needs the room.
-A bundle counts as a move for rule Q5.
+A bundle counts as a move for rule Q5. One that fails still uses up a drop box's bytes.
 
 ## Next steps
 
-1. PU3f: after a plain listing, read again each folder whose change time is past the listing's start, until none is.
-2. In a split project, send each run of files in one ring as a bundle. That needs a bundle whose folder is cut, and one clearing (X9) for all its names.
-3. A download could fetch all drafts of one block before it renames any. That shortens the window to the renames.
-4. A mount's refused file (ND4) could be saved in a bundle with all that lies between its two states.
-5. `spec/publishing.py` has no bundles.
+1. Count the early refusals of a split upload, and trace the first. Publish without looking up each name again: note in the bundle whether a write has met one of its names.
+2. PU3f: after a plain listing, read again each folder whose change time is past the listing's start, until none is.
+3. In a split project, send each run of files in one ring as a bundle. That needs a bundle whose folder is cut, and one clearing (X9) for all its names.
+4. A download could fetch all drafts of one block before it renames any. That shortens the window to the renames.
+5. A mount's refused file (ND4) could be saved in a bundle with all that lies between its two states.
+6. `spec/publishing.py` has no bundles.

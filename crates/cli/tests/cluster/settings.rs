@@ -413,7 +413,7 @@ fn w12_copies_fill_their_split_projects_before_they_are_told_that_those_are_full
     std::thread::scope(|threads| {
         for name in names {
             threads.spawn(move || {
-                shell.fails(&format!("cp -r many keel://{name}/z"), 6, "over its quota");
+                shell.fails(&format!("cp -r --keep-going many keel://{name}/z"), 6, "over its quota");
                 let shown = shell.script(&format!("keel project show {name} --json"));
                 let shown: serde_json::Value = serde_json::from_str(&shown).unwrap();
                 assert!((39_500..=40_000).contains(&shown["record_bytes"].as_u64().unwrap()), "{shown}");

@@ -72,7 +72,9 @@ impl LocalPath {
 
     /// The path of one entry of this folder.
     pub fn join(&self, name: &OsStr) -> Self {
-        Self { below: self.below.join(name), ..self.clone() }
+        let mut below = PathBuf::with_capacity(self.below.as_os_str().len() + 1 + name.len());
+        below.extend([self.below.as_os_str(), name]);
+        Self { top: self.top.clone(), anchor: self.anchor.clone(), below }
     }
 
     /// The path beside this one whose name has this ending too.

@@ -63,7 +63,8 @@ pub(crate) struct Walk<'a> {
     /// The top, with its links resolved.
     top: PathBuf,
     user: u32,
-    in_keel: &'a Address,
+    /// How much longer each name is in Keel.
+    prefix_bytes: usize,
     excludes: &'a Excludes,
     follows_links: bool,
     purpose: Purpose,
@@ -163,7 +164,7 @@ impl Listing {
         if !first.listing.entries.is_empty() {
             return Ok(None);
         }
-        let Walk { mut listing, folders, top, user, spares_secrets, .. } = first;
+        let Walk { mut listing, folders, top, user, prefix_bytes, spares_secrets, .. } = first;
         let shares = Mutex::new(folders);
         let survey = || {
             let mut walk = Walk {
@@ -171,7 +172,7 @@ impl Listing {
                 folders: Vec::new(),
                 top: top.clone(),
                 user,
-                in_keel,
+                prefix_bytes,
                 excludes,
                 follows_links,
                 purpose: Purpose::Copying,
@@ -213,7 +214,12 @@ impl<'a> Walk<'a> {
     /// Takes out the entries so far, unless `look` refuses one.
     fn show(&mut self, look: &dyn Fn(&str, &Entry, Option<u64>) -> bool) -> bool {
         let Listing { entries, disks, .. } = &mut self.listing;
-        let goes_on = entries.iter().all(|(name, entry)| look(name, entry, disks.of(name)));
+        // They are one folder and its files.
+        let first_file = entries.iter().find(|(_, entry)| !entry.is_folder());
+        let disk_of_files = first_file.and_then(|(name, _)| disks.of(name));
+        let goes_on = entries.iter().all(|(name, entry)| {
+            look(name, entry, if entry.is_folder() { disks.of(name) } else { disk_of_files })
+        });
         if goes_on {
             entries.clear();
         }
@@ -242,7 +248,7 @@ impl<'a> Walk<'a> {
             folders: Vec::new(),
             top,
             user,
-            in_keel,
+            prefix_bytes: in_keel.join("").path.len(),
             excludes,
             follows_links,
             purpose,
@@ -319,7 +325,7 @@ impl<'a> Walk<'a> {
             if matches!(&*text, "." | "..") {
                 continue;
             }
-            let (name, path) = (format!("{}{text}", at.name), at.path.join(part));
+            let name = [&*at.name, &text].concat();
             let kind = match *kind {
                 FileType::Unknown => {
                     stat_in(&folder, part).map_or(FileType::Unknown, |it| FileType::from_raw_mode(it.st_mode))
@@ -330,13 +336,13 @@ impl<'a> Walk<'a> {
             if is_copying && kept::is_folder_name(&text) {
                 self.listing.kept.push(name);
             } else if is_copying && kept::is_aside_name(&text) {
-                self.listing.asides.push(path);
+                self.listing.asides.push(at.path.join(part));
             } else if Draft::is_hidden_name(&text) {
-                self.listing.drafts.push((name, path));
+                self.listing.drafts.push((name, at.path.join(part)));
             } else if !self.leaves_out(&name, kind.is_dir())
                 && let Err(error) = self.add(at, disk, &folder, part, &name)
             {
-                self.refuse(name, &path, error);
+                self.refuse(name, &at.path.join(part), error);
             }
         }
         Ok(())
@@ -416,8 +422,7 @@ impl<'a> Walk<'a> {
             self.listing.keys.extend(if kind == Kind::Folder { of_profile() } else { Some(entry) });
             return Ok(());
         }
-        let in_keel = self.in_keel.join(&name).path;
-        ensure!(in_keel.len() <= PATH_BYTES, "its path in Keel would have over {PATH_BYTES} bytes");
+        ensure!(self.prefix_bytes + name.len() <= PATH_BYTES, "its path in Keel would have over {PATH_BYTES} bytes");
         let is_own_to_read = stat.st_uid == self.user && stat.st_mode & OWNER_READS != 0;
         if kind == Kind::File && !is_own_to_read {
             rustix::fs::accessat(folder, part, Access::READ_OK, AtFlags::empty()).map_err(io::Error::from)?;

@@ -13,6 +13,8 @@ use crate::entry::Stamp;
 /// A digest of each name in the record, and of its local side. The hashes have a new key each time.
 pub struct Digests {
     hasher: RandomState,
+    /// Only an upload asks which disk a name was on, and a first download cannot tell.
+    is_upload: bool,
     /// Sorted by the name's.
     all: Vec<(u64, u64)>,
     is_seen: Vec<AtomicBool>,
@@ -34,7 +36,7 @@ const FORGOTTEN: u64 = 0;
 impl Digests {
     pub fn of(record: &Record, is_upload: bool) -> io::Result<Self> {
         let mut digests =
-            Self { hasher: RandomState::new(), all: Vec::new(), is_seen: Vec::new(), changes: 0 };
+            Self { hasher: RandomState::new(), is_upload, all: Vec::new(), is_seen: Vec::new(), changes: 0 };
         record.each_change(|name, noted| {
             let digest = noted.map_or(FORGOTTEN, |(agreed, disk)| {
                 let local = if is_upload { agreed.source } else { agreed.destination };
@@ -86,6 +88,6 @@ impl Digests {
     }
 
     fn digest(&self, name: &str, look: Look, disk: Option<u64>) -> u64 {
-        self.hasher.hash_one((name, look, disk)) | 1
+        self.hasher.hash_one((name, look, disk.filter(|_| self.is_upload))) | 1
     }
 }

@@ -20,6 +20,11 @@ fn a_sync_that_asks_the_feed_does_what_one_that_lists_all_would() {
     shell.script(MAKE);
     let (up, down) = ("sync --delete a keel://demo/d", "sync --delete keel://demo/d b");
     shell.script(&format!("keel {up}; keel {down}"));
+    // A sync that lists all finds that the download is on another disk than its missing top was, and writes the record.
+    let records = || shell.script("cd \"$KEEL_HOME\"/syncs; ls | grep -v [.] | xargs cat | wc -c");
+    let before = records();
+    shell.run(down);
+    assert_eq!(records(), before);
     for change in [
         "echo new > a/1/new; echo other > a/2/x000; chmod 600 a/2/x001; rm a/3/x000",
         "mv a/1/x001 a/2/in/; rmdir a/3/in; chmod 700 a/4; ln -s x000 a/4/link",
