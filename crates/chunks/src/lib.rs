@@ -180,6 +180,7 @@ impl ChunkServer {
             Event::Doubts(_)
             | Event::Damaged(_)
             | Event::Stranded(..)
+            | Event::Ailing(_)
             | Event::Refilled(..)
             | Event::Repairing(..) => {}
         }

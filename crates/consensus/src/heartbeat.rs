@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Peer};
+use keel_machine::{Action, Event, Instant, Part, Peer};
 use keel_proof::{Hash, ServerId};
 use keel_wire::Message;
 use keel_wire::consensus::{Progress, Pulse, ToConsensus, ToMember};
 
 use crate::ctx::Ctx;
+use crate::pacemaker::Health;
 use crate::replica::Replica;
 use crate::replicas::{Replicas, Source};
 use crate::timers::HEARTBEAT;
@@ -39,6 +40,18 @@ pub(crate) fn send(ctx: &mut Ctx, replicas: &Replicas, rested: &mut Instant) {
     ctx.vitals.pulsed = led.flat_map(Replica::others).collect();
     for (server, rings) in heartbeats {
         send_to(ctx, server, rings);
+    }
+    advise_readers(ctx, replicas);
+}
+
+/// Rule L14: sends the readers away once we ail among the members of every ring, and has them back once we are well in any.
+fn advise_readers(ctx: &mut Ctx, replicas: &Replicas) {
+    let seats = replicas.iter().filter(|replica| replica.is_member());
+    let least = if ctx.vitals.sends_readers_away { Health::Doubtful } else { Health::Ailing };
+    let mut healths = seats.map(|replica| replica.health_for_readers(ctx)).peekable();
+    let ails = healths.peek().is_some() && healths.all(|health| health >= least);
+    if std::mem::replace(&mut ctx.vitals.sends_readers_away, ails) != ails {
+        ctx.out.push(Action::Tell(Part::Reads, Event::Ailing(ails)));
     }
 }
 

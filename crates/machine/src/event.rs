@@ -147,6 +147,8 @@ pub enum Event {
     Hurry,
     /// The network to consensus: the connection that brought this server's votes has closed.
     Closed(ServerId),
+    /// Consensus to reads: whether this server ails, so that its readers would do better elsewhere (rule L14).
+    Ailing(bool),
 }
 
 #[derive(Clone)]

@@ -37,6 +37,8 @@ pub struct Shared {
     pub has_new_liar: bool,
     /// Whether the reads part runs on the server's loop, and that is busy enough to have a [tick](keel_machine::Tick).
     pub has_tick: bool,
+    /// Whether this server wakes so late that its readers would do better elsewhere (rule L14).
+    pub is_ailing: bool,
     pub prefetches: Prefetches,
     pub room: Room,
     /// Whether a push waits for more of that.

@@ -23,7 +23,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Attestation, Block, Epoch, EpochChain, Hash, PublicKey, RingId, Role, ServerId};
 use keel_wire::Tag;
 use keel_wire::admin::{Copying, HeldRing};
-use keel_wire::reads::{Pace, Read, Share, Tip, ToMirror};
+use keel_wire::reads::{Pace, Purpose, Read, Share, Tip, ToMirror};
 use keel_wire::reply::{Declined, Reply};
 
 use crate::cache::fetches::Fetches;
@@ -31,7 +31,7 @@ use crate::cache::fill::Fill;
 use crate::cache::lender::{Lender, Offer};
 use crate::chain::{Chain, progress};
 use crate::ctx::Ctx;
-use crate::follow::{Demand, Feed, Offence, Parent};
+use crate::follow::{Demand, Feed, Parent};
 use crate::serve::cold::ColdRead;
 use crate::serve::{ChunkRead, Reads};
 use crate::state_transfer::{Supply, Transfer};
@@ -312,9 +312,8 @@ impl Mirror {
 
     fn count_read(&mut self, ctx: &mut Ctx, link: Link, tag: Tag, user: PublicKey, bytes: u64) {
         self.wake(ctx);
-        if self.demand.count_read(ctx.now.instant, &mut ctx.shared.crowd, user, bytes)
-            && ctx.topology.shares_reads_of(ctx.ring)
-        {
+        let is_crowded = self.demand.count_read(ctx.now.instant, &mut ctx.shared.crowd, user, bytes);
+        if (is_crowded || ctx.shared.is_ailing) && ctx.topology.shares_reads_of(ctx.ring) {
             ctx.reply(link, tag, Reply::Crowded(ctx.ring));
         }
     }
@@ -505,6 +504,10 @@ impl Mirror {
         ) {
             self.catch_up(ctx);
         }
+        // Rule L14. We still serve them, since they may have nobody better.
+        if ctx.shared.is_ailing && matches!(message, ToMirror::Follow { .. } | ToMirror::Compare(_)) {
+            ctx.send(from, ToMirror::Farewell);
+        }
         match message {
             ToMirror::Follow { held, mend, idle, wish } => {
                 if wish.pace == Pace::Prompt {
@@ -524,11 +527,7 @@ impl Mirror {
             ToMirror::Hurry(height) => self.feed.on_hurry(from, height),
             ToMirror::Push(push) => self.on_push(ctx, from, push),
             ToMirror::Farewell => {
-                if let Some(following) =
-                    self.following.as_mut().filter(|following| following.parent.server() == from)
-                {
-                    following.parent.leave(ctx, Offence::Slow);
-                }
+                self.following.iter_mut().for_each(|following| following.parent.on_farewell(ctx, from))
             }
             ToMirror::Compare(epoch) => {
                 // A member that has left the ring still answers, so that followers can learn who replaced it.
@@ -559,6 +558,10 @@ impl Mirror {
             }
             copying => self.on_copy_message(ctx, from, copying),
         }
+    }
+
+    pub fn bid_farewell(&mut self, ctx: &mut Ctx) {
+        self.feed.bid_farewell(ctx);
     }
 
     /// A follower stores its state, or it would come back with an older header than its readers have seen.
@@ -664,9 +667,13 @@ impl Mirror {
         self.poll_cache(ctx);
         let (topology, parent) =
             (ctx.topology, self.following.as_ref().map(|following| following.parent.server()));
-        self.reads.contents.poll(ctx, || {
+        let withdrawn = self.following.as_ref().and_then(|following| following.parent.withdrawn());
+        self.reads.contents.poll(ctx, |purpose| {
             let neighbour = parent.filter(|parent| !topology.is_primary(*parent));
-            neighbour.into_iter().chain(topology.members(self.epoch_chain.committee())).collect()
+            let mut members = topology.members(self.epoch_chain.committee());
+            // A large file gains more from a near member than it loses to its stalls.
+            members.sort_by_key(|member| purpose == Purpose::Read && Some(*member) == withdrawn);
+            neighbour.into_iter().chain(members).collect()
         });
         self.supply.poll(ctx);
     }

@@ -404,6 +404,10 @@ impl ReadServer {
                 }
             }
             Event::Tick(tick) => self.shared.has_tick = !tick.length(Part::Reads).is_zero(),
+            Event::Ailing(is_ailing) => {
+                self.shared.is_ailing = is_ailing;
+                self.for_each_mirror(now, out, |_| is_ailing, Mirror::bid_farewell);
+            }
             Event::Stop => {
                 (self.stopping, self.is_storing) = (true, self.topology.role == Role::Secondary);
                 self.for_each_mirror(now, out, |_| true, Mirror::on_stop);

@@ -65,6 +65,7 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
         sockets.read();
         finish(&mut sockets, &mut driver);
         let run = driver.handle_inputs(pace.for_clients());
+        let (taken_in, reading_clients) = (Instant::now(), sockets.take_time_of_clients());
         if pace.should_hurry() {
             driver.handle_own();
             driver.handle(Input::Event(Event::Hurry));
@@ -78,9 +79,10 @@ fn run(mut sockets: Sockets, mut driver: Driver) {
             driver.world.parts.wake_all();
         }
 
-        let (ended, of_clients) = (Instant::now(), sockets.take_time_of_clients() + run.of_clients);
+        let (ended, writing_to_clients) = (Instant::now(), sockets.take_time_of_clients());
+        pace.on_own_work((busy + (ended - taken_in)).saturating_sub(writing_to_clients));
+        let of_clients = reading_clients + run.of_clients + writing_to_clients;
         let worked = std::mem::take(&mut busy) + (ended - began);
-        pace.keep_from_clients(worked.saturating_sub(of_clients));
         pace.on_starved(starvation.on_pass(worked));
         if let Some(tick) = pace.on_pass(clock.instant(), worked, of_clients) {
             driver.handle(Input::Event(Event::Tick(tick)));

@@ -82,7 +82,7 @@ use owner::Owner;
 use pack_writer::PackWriter;
 use provenance::Tally;
 use queue::Queue;
-use readers::{BULK_THREADS, Readers, SMALL_THREADS};
+use readers::{BULK_THREADS, Duty, Readers, SMALL_THREADS};
 use shared::Shared;
 use wal_writer::thread::WalThread;
 
@@ -150,10 +150,12 @@ impl Store {
             provenance::examine(folder, config.memory.as_deref(), identity, log.progress())
         };
         let (provenance, tally) = log.as_ref().map(examine).transpose().map_err(at)?.unzip();
-        let [consensus_readers, other_readers, bulk_readers] =
-            [("prefetch-ring", SMALL_THREADS), ("prefetch", SMALL_THREADS), ("prefetch-bulk", BULK_THREADS)]
-                .map(|(name, threads)| Readers::new(name, threads, false, shared.clone()));
-        let background_reader = Readers::new("store-scan", 1, true, shared.clone());
+        // A secondary's dry runs are its reads part's.
+        let others = if config.role == Role::Primary { Duty::Reads } else { Duty::DryRuns };
+        let consensus_readers = Readers::new("prefetch-ring", SMALL_THREADS, Duty::DryRuns, shared.clone());
+        let other_readers = Readers::new("prefetch", SMALL_THREADS, others, shared.clone());
+        let bulk_readers = Readers::new("prefetch-bulk", BULK_THREADS, Duty::Reads, shared.clone());
+        let background_reader = Readers::new("store-scan", 1, Duty::Scans, shared.clone());
         let mut store = Self {
             shared,
             consensus_readers,
@@ -383,6 +385,7 @@ impl Store {
     ) -> io::Result<()> {
         let shared = Arc::clone(&self.shared);
         self.threads.push(thread::Builder::new().name(name.to_lowercase()).spawn(move || {
+            page_cache::reads_aside();
             let result = panic::catch_unwind(AssertUnwindSafe(|| work(&shared)));
             if let Err(error) = result.unwrap_or_else(|_| Err(io::Error::other("a thread panicked"))) {
                 (shared.report)(Completion::Failed(Error::at(&shared.folder, error)));

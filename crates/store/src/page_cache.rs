@@ -14,13 +14,16 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-/// A disk counts as cold, and prefetching starts, once reads have waited for the device for this long within one
-/// second. The threshold is above zero because prefetching costs a busy primary a fifth more processor time, and a
+/// A disk counts as cold, and prefetching starts, once the machines' reads have waited for the device for this long within
+/// one second. The threshold is above zero because prefetching costs a busy primary a fifth more processor time, and a
 /// kernel evicts a few pages even when memory is plentiful.
 const COLD_FROM: Duration = Duration::from_millis(40);
 
 /// The disk then counts as cold for this long.
 const COLD_FOR: Duration = Duration::from_secs(30);
+
+/// The page cache lacks much if this share of the reads miss it. A kernel that evicts idle pages makes one in a hundred miss.
+const MUCH_IS_ONE_IN: u64 = 8;
 
 /// Copying and checking more than this many bytes takes as long as a read from the device.
 const LONG_READ_BYTES: usize = 128 << 10;
@@ -31,16 +34,41 @@ pub const GAP_BYTES: u64 = 16 << 10;
 thread_local! {
     /// `Some` during [`without_waiting`], where it says whether a read has been refused.
     static REFUSED: Cell<Option<bool>> = const { Cell::new(None) };
+    /// See [`reads_aside`].
+    static IS_ASIDE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Says that this thread reads for no machine's execution. Prefetching would spare it no wait, so its waits start none.
+pub fn reads_aside() {
+    IS_ASIDE.set(true);
 }
 
 pub struct PageCache {
     /// Whether the file system is in memory, so that no read can wait for a device.
     holds_everything: bool,
     opened: Instant,
-    /// Until when the disk counts as cold, in milliseconds since `opened`.
-    cold_until: AtomicU64,
-    /// The latest second in which a read waited, counted from `opened`, and how long all reads waited in that second.
-    waited: Mutex<(u64, Duration)>,
+    /// How many reads there have been.
+    reads: AtomicU64,
+    /// The waits of all threads, and of those that do not [read aside](reads_aside).
+    all: Waits,
+    of_machines: Waits,
+}
+
+#[derive(Default)]
+struct Waits {
+    /// Until when they count as long, in milliseconds since the disk was opened.
+    long_until: AtomicU64,
+    latest: Mutex<Second>,
+}
+
+/// The reads that waited for the device in one second.
+#[derive(Clone, Copy, Default)]
+struct Second {
+    number: u64,
+    waited: Duration,
+    misses: u64,
+    /// How many reads there had been before its first miss.
+    earlier_reads: u64,
 }
 
 /// Runs `reads`, during which any read fails if it is long or would wait for the device. Returns whether none
@@ -66,14 +94,20 @@ impl PageCache {
         Self {
             holds_everything: os::is_in_memory(folder),
             opened: Instant::now(),
-            cold_until: 0.into(),
-            waited: Mutex::default(),
+            reads: 0.into(),
+            all: Waits::default(),
+            of_machines: Waits::default(),
         }
     }
 
+    /// Whether prefetching is worth its cost.
     pub fn is_cold(&self) -> bool {
-        let until = self.cold_until.load(Ordering::Relaxed);
-        until > 0 && self.opened.elapsed() < Duration::from_millis(until)
+        self.of_machines.are_long(self.opened)
+    }
+
+    /// Whether a good part of the reads have lately had to wait, on any thread.
+    pub fn lacks_much(&self) -> bool {
+        self.is_cold() || self.all.are_long(self.opened)
     }
 
     pub fn read(&self, file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -84,6 +118,7 @@ impl PageCache {
         if self.holds_everything {
             return file.read_exact_at(&mut bytes, offset).map(|()| bytes);
         }
+        self.reads.fetch_add(1, Ordering::Relaxed);
         let cached = os::read_cached(file, &mut bytes, offset);
         if cached < length {
             ask_to_wait()?;
@@ -115,12 +150,35 @@ impl PageCache {
 
     /// Records that a read waited for the device. `began` is counted from `opened`.
     fn count_wait(&self, began: Duration, wait: Duration) {
-        let mut waited = self.waited.lock();
-        let earlier = if waited.0 == began.as_secs() { waited.1 } else { Duration::ZERO };
-        *waited = (began.as_secs(), earlier + wait);
-        if earlier + wait >= COLD_FROM {
-            self.cold_until.store((began + COLD_FOR).as_millis() as u64, Ordering::Relaxed);
+        let reads = self.reads.load(Ordering::Relaxed);
+        let all = self.all.count(began, wait, reads);
+        if all.waited >= COLD_FROM && all.misses * MUCH_IS_ONE_IN >= reads.saturating_sub(all.earlier_reads) {
+            self.all.set_long(began);
         }
+        if !IS_ASIDE.get() && self.of_machines.count(began, wait, reads).waited >= COLD_FROM {
+            self.of_machines.set_long(began);
+        }
+    }
+}
+
+impl Waits {
+    fn are_long(&self, opened: Instant) -> bool {
+        let until = self.long_until.load(Ordering::Relaxed);
+        until > 0 && opened.elapsed() < Duration::from_millis(until)
+    }
+
+    fn set_long(&self, began: Duration) {
+        self.long_until.store((began + COLD_FOR).as_millis() as u64, Ordering::Relaxed);
+    }
+
+    fn count(&self, began: Duration, wait: Duration, reads: u64) -> Second {
+        let mut latest = self.latest.lock();
+        if latest.number != began.as_secs() {
+            *latest = Second { number: began.as_secs(), earlier_reads: reads, ..Second::default() };
+        }
+        latest.waited += wait;
+        latest.misses += 1;
+        *latest
     }
 }
 
@@ -225,6 +283,19 @@ mod tests {
                 page_cache.count_wait(began, Duration::from_millis(wait_ms));
             }
             assert_eq!(page_cache.is_cold(), is_cold, "{each_second} waits of {wait_ms} ms a second");
+        }
+    }
+
+    #[test]
+    fn reads_aside_never_make_a_disk_cold_and_show_a_lack_only_if_many_of_them_miss() {
+        reads_aside();
+        for (one_in, lacks_much) in [(100, false), (4, true)] {
+            let page_cache = PageCache::under(Path::new("."));
+            for began in (0..1000).map(|nth| Duration::from_millis(10) * nth) {
+                page_cache.reads.fetch_add(one_in, Ordering::Relaxed);
+                page_cache.count_wait(began, Duration::from_millis(5));
+            }
+            assert_eq!((page_cache.is_cold(), page_cache.lacks_much()), (false, lacks_much));
         }
     }
 }

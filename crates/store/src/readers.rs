@@ -21,6 +21,16 @@ const LONGEST_REST: Duration = Duration::from_secs(10);
 
 const LONGEST_IDLE: Duration = Duration::from_secs(5);
 
+/// What a pool's lookups are for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Duty {
+    /// Some are dry runs, whose waits a machine would otherwise have had. They keep the disk cold.
+    DryRuns,
+    Reads,
+    /// Nobody waits for them, so the thread rests after each.
+    Scans,
+}
+
 pub struct Readers {
     name: &'static str,
     most_threads: usize,
@@ -29,7 +39,7 @@ pub struct Readers {
 
 struct Pool {
     disk: Arc<dyn Disk>,
-    rests: bool,
+    duty: Duty,
     state: Mutex<State>,
     queued: Condvar,
 }
@@ -55,11 +65,11 @@ impl Drop for OnFinish {
 }
 
 impl Readers {
-    pub fn new(name: &'static str, most_threads: usize, rests: bool, disk: Arc<dyn Disk>) -> Self {
+    pub fn new(name: &'static str, most_threads: usize, duty: Duty, disk: Arc<dyn Disk>) -> Self {
         Self {
             name,
             most_threads,
-            pool: Arc::new(Pool { disk, rests, state: Mutex::default(), queued: Condvar::new() }),
+            pool: Arc::new(Pool { disk, duty, state: Mutex::default(), queued: Condvar::new() }),
         }
     }
 
@@ -115,6 +125,9 @@ impl Drop for Readers {
 
 impl Pool {
     fn run(&self) {
+        if self.duty != Duty::DryRuns {
+            crate::page_cache::reads_aside();
+        }
         let mut state = self.state.lock();
         while !state.is_closed {
             match state.lookups.pop_front() {
@@ -124,7 +137,7 @@ impl Pool {
                         lookup.run(&*self.disk);
                         began.elapsed()
                     });
-                    if self.rests {
+                    if self.duty == Duty::Scans {
                         self.queued.wait_while_for(&mut state, |state| !state.is_closed, rest_after(took));
                     }
                 }

@@ -311,7 +311,7 @@ impl Pacemaker {
         self.clocks.queues.note(now, self.clocks.standing_queue());
     }
 
-    fn has_quorum(&self, now: Instant) -> bool {
+    pub(super) fn has_quorum(&self, now: Instant) -> bool {
         now.since(self.last_heard_a_quorum(now)) <= SILENCE
     }
 

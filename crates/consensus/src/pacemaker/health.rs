@@ -18,7 +18,7 @@ const AILS_ABOVE: (u32, Duration) = (3, Duration::from_millis(4));
 /// It is well again below this, which takes five seconds after one long stall.
 const WELL_BELOW: (u32, Duration) = (2, Duration::from_micros(800));
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     Well,
     /// It keeps the lead if it has it, and is not given it.
@@ -27,6 +27,11 @@ pub(crate) enum Health {
 }
 
 impl Pacemaker {
+    /// Rule L14. A server that is cut off is the best that its readers have, however late it wakes.
+    pub fn health_for_readers(&self, ctx: &Ctx) -> Health {
+        if self.has_quorum(ctx.now) { self.health_of(ctx, self.me) } else { Health::Well }
+    }
+
     pub fn health_of(&self, ctx: &Ctx, server: ServerId) -> Health {
         let lateness_of = |member| {
             if member == self.me { ctx.vitals.own_lateness() } else { ctx.vitals.of(member).lateness }

@@ -1,5 +1,5 @@
 //! The liveness rules: when a member complains about its leader, which view it asks for, and when it leaves its
-//! view. `docs/inside/leaders.md` states the policy, as rules L1 to L12.
+//! view. `docs/inside/leaders.md` states the policy, as rules L1 to L14.
 //!
 //! The pacemaker cannot touch the vote state, so nothing here affects safety. It is told of each change of view,
 //! and answers with [`Effect`]s.
@@ -37,6 +37,7 @@ use keel_wire::consensus::Progress;
 use self::deadline::Clocks;
 pub(crate) use self::deadline::{Requests, SLACK};
 pub(crate) use self::delay::MeasuredDelay;
+pub(crate) use self::health::Health;
 pub(crate) use self::peers::Peers;
 use self::silence::Doubts;
 pub(crate) use self::throughput::{Throughput, is_by_a_writer};

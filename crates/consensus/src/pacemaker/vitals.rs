@@ -26,6 +26,8 @@ pub(crate) struct Vitals {
     lateness: Duration,
     /// The servers that we have promised a pulse between two heartbeats.
     pub pulsed: BTreeSet<ServerId>,
+    /// Whether we have told our readers to go elsewhere.
+    pub sends_readers_away: bool,
     others: BTreeMap<ServerId, Signs>,
 }
 

@@ -8,7 +8,7 @@ use keel_wire::consensus::{Progress, ToMember};
 
 use super::Replica;
 use crate::ctx::Ctx;
-use crate::pacemaker::{self, Effect, Pacemaker, Requests};
+use crate::pacemaker::{self, Effect, Health, Pacemaker, Requests};
 
 /// From this many updates a second, a leader's pulses cost little beside its blocks.
 const WORTH_A_PULSE: f64 = 5.0;
@@ -49,6 +49,10 @@ impl Replica {
     /// Whether we lead, and so many saves come that the members should soon notice if we go (rule L12).
     pub fn owes_a_pulse(&self, now: Instant) -> bool {
         self.proposer.is_some() && self.certified_updates.per_second(now) >= WORTH_A_PULSE
+    }
+
+    pub fn health_for_readers(&self, ctx: &Ctx) -> Health {
+        self.pacemaker.health_for_readers(&self.pacemaker_ctx(ctx))
     }
 
     /// Has the pacemaker check the leader against its deadlines.

@@ -14,10 +14,11 @@ use crate::{Instant, Part, Tick, TickMeter};
 pub const MOST_FOR_CLIENTS: Duration = Duration::from_millis(1);
 const LEAST_FOR_CLIENTS: Duration = Duration::from_micros(250);
 
-/// A primary that is short of cores has long passes, and reads clients for this part of the time of its other work, up to a bound.
-/// With a fixed time it would fall behind with their saves, and refuse them, though its ring has room.
-const PART_OF_A_LONG_PASS: u32 = 8;
-const MOST_IN_A_LONG_PASS: Duration = Duration::from_millis(4);
+/// A primary that is short of cores has long passes, and reads clients for this part of the time of its own work, up to a bound.
+/// Every other budget of the pass [grows with that](stretch). With fixed budgets, fewer passes would take in fewer votes and
+/// saves than arrive.
+const PART_OF_A_LONG_PASS: u32 = 3;
+const MOST_IN_A_LONG_PASS: Duration = Duration::from_millis(10);
 
 /// For each such time that it usually waits for a core, a secondary's tick grows by the length of a pass. The bounds keep a
 /// lone reader, whose passes are short, from waiting much.
@@ -31,6 +32,11 @@ const LONG_PASS: Duration = Duration::from_micros(500);
 
 /// What is usual is averaged over about this many passes.
 const PASSES: u32 = 32;
+
+/// By how much a pass that reads clients for this long exceeds each of its usual budgets.
+pub fn stretch(for_clients: Duration) -> f64 {
+    for_clients.div_duration_f64(MOST_FOR_CLIENTS).max(1.0)
+}
 
 pub struct Pace {
     /// The part that runs on the loop.
@@ -60,8 +66,9 @@ impl Pace {
         self.stretched = stretched.min(LONGEST_STRETCHED) * u32::from(is_needed);
     }
 
-    /// Notes for how long a pass, and the wait for a core before it, kept the loop from its clients.
-    pub fn keep_from_clients(&mut self, time: Duration) {
+    /// Notes how long a pass spent on neither taking messages in nor serving clients, with the wait for a core before it. So no
+    /// flood can stretch its own budget.
+    pub fn on_own_work(&mut self, time: Duration) {
         if self.part == Part::Consensus {
             let owed = (time / PART_OF_A_LONG_PASS).min(MOST_IN_A_LONG_PASS);
             self.owed_to_clients = owed.max(self.owed_to_clients * 3 / 4);
@@ -123,10 +130,10 @@ mod tests {
     fn clients_keep_their_part_of_a_primarys_long_passes() {
         let mut pace = Pace::new(Part::Consensus);
         let mut after = |passes, ms| {
-            (0..passes).for_each(|_| pace.keep_from_clients(Duration::from_millis(ms)));
+            (0..passes).for_each(|_| pace.on_own_work(Duration::from_millis(ms)));
             pace.for_clients().as_micros()
         };
-        assert_eq!([after(1, 2), after(1, 24), after(1, 10_000), after(10, 2)], [250, 3000, 4000, 250]);
+        assert_eq!([after(1, 0), after(1, 24), after(1, 10_000), after(20, 0)], [250, 8000, 10_000, 250]);
     }
 
     #[test]

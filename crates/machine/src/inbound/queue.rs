@@ -13,13 +13,14 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::pace::stretch;
 use super::stamps::Stamps;
 use crate::admission::Account;
 use crate::{Backlog, Event, GroupFairQueue, Input, Instant, Link, Next, Patience, Peer};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::{FRAME_BYTES, Lane, Message};
 
-/// The most that servers get in one run of inputs.
+/// The most that servers get in one run of inputs. Like the next, it is [stretched](stretch) in long passes.
 const SERVER_RUN: (usize, Duration) = (512, Duration::from_millis(4));
 
 /// The most messages that clients get in one run. The run says how much time.
@@ -183,10 +184,8 @@ impl Queue {
                 self.handled(from);
                 (run.messages, run.time) = (run.messages + 1, run.time + took);
             }
-            let (class, (most_messages, most_time)) = (
-                self.classes.get_mut(run.class)?,
-                [SERVER_RUN, (CLIENT_MESSAGES, run.for_clients)][run.class],
-            );
+            let class = self.classes.get_mut(run.class)?;
+            let (most_messages, most_time) = run.budget();
             if run.messages == 0 {
                 class.resume_lines();
             }
@@ -239,6 +238,16 @@ impl Queue {
 impl Run {
     pub fn giving_clients(for_clients: Duration) -> Self {
         Self { for_clients, ..Self::default() }
+    }
+
+    /// The most messages and time that the present class may have.
+    fn budget(&self) -> (usize, Duration) {
+        let factor = stretch(self.for_clients / 2);
+        let count = |usual: usize| (usual as f64 * factor) as usize;
+        match self.class {
+            0 => (count(SERVER_RUN.0), SERVER_RUN.1.mul_f64(factor)),
+            _ => (count(CLIENT_MESSAGES), self.for_clients),
+        }
     }
 
     /// Says how long the last message took to handle.

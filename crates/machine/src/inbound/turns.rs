@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::pace::stretch;
 use crate::GroupFairQueue;
 use crate::admission::Account;
 use keel_wire::Lane;
@@ -22,13 +23,15 @@ const MS: Duration = Duration::from_millis(1);
 pub const FOR_CLIENTS: Duration = MS;
 
 pub fn reading(for_clients: Duration) -> Budget {
-    [MS, MS, for_clients]
+    let ms = MS.mul_f64(stretch(for_clients));
+    [ms, ms, for_clients]
 }
 
 /// Answers are larger than questions, and a proposal goes to many. If writing fell behind reading, the wait would be in
 /// the outboxes, where nothing stale is dropped.
 pub fn writing(for_clients: Duration) -> Budget {
-    [MS, 3 * MS, 2 * for_clients]
+    let ms = MS.mul_f64(stretch(for_clients));
+    [ms, 3 * ms, 2 * for_clients]
 }
 
 /// The most messages that a connection delivers in one step.
@@ -189,6 +192,17 @@ mod tests {
         let crowd = (1..3000).map(|user| account((user, user % 40)));
         let steps = steps_after_a_preemption((account((0, 0)), Lane::Batches), crowd);
         assert!(steps <= 6000, "{steps}");
+    }
+
+    #[test]
+    fn a_long_pass_reads_every_members_votes_though_one_step_loses_its_core() {
+        let mut turns = Turns::default();
+        (0..7).for_each(|id| turns.push((Account::Server(ServerId(id)), Lane::Votes), id, STEP));
+        turns.begin_pass(reading(6 * FOR_CLIENTS));
+        while let Some(id) = turns.next_turn() {
+            turns.took(if id == 0 { 4 * MS } else { 4 * STEP });
+        }
+        assert!(turns.is_empty());
     }
 
     #[test]

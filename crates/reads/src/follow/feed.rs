@@ -126,8 +126,8 @@ impl Feed {
             && (ctx.topology.role == Role::Secondary || neighbours < MEMBER_SLOTS_A_SITE)
     }
 
-    /// Tells the children that this server is about to stop, so that they need not wait for a timeout. They are
-    /// still fed until it does.
+    /// Tells the children that this server is about to stop or ails, so that they need not wait for a timeout. They are
+    /// still fed until they go.
     pub fn bid_farewell(&self, ctx: &mut Ctx) {
         ctx.broadcast(self.children.keys().copied().collect(), ToMirror::Farewell);
     }

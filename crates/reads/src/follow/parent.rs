@@ -74,6 +74,8 @@ pub struct Parent {
     /// The servers that may be our parent, best first.
     candidates: Vec<ServerId>,
     shunned: BanList,
+    /// The last parent that sent us away, until we return to it.
+    withdrawn: Option<ServerId>,
     lag: Duration,
     calm_at: Instant,
     probation_ends: Instant,
@@ -119,6 +121,7 @@ impl Parent {
             server: candidates[0],
             candidates,
             shunned: BanList::default(),
+            withdrawn: None,
             tick: ctx.now.instant + ctx.jitter(TICK),
             ticks: 0,
             idle_until: Instant::default(),
@@ -281,7 +284,22 @@ impl Parent {
         }
     }
 
+    /// A server is about to stop, or ails (rule L14). It says so to a probe too, so that we do not return too soon.
+    pub fn on_farewell(&mut self, ctx: &mut Ctx, from: ServerId) {
+        if from == self.server {
+            self.withdrawn = Some(from);
+            self.leave(ctx, Offence::Slow);
+        } else if self.candidates.contains(&from) && !self.shuns(ctx, from) {
+            self.shun(ctx, from, Offence::Slow);
+        }
+    }
+
+    pub fn withdrawn(&self) -> Option<ServerId> {
+        self.withdrawn
+    }
+
     fn adopt(&mut self, server: ServerId) {
+        self.withdrawn.take_if(|withdrawn| *withdrawn == server);
         (self.server, self.resync, self.copy_rests_until) = (server, true, Instant::default());
         (self.probation_ends, self.idle_until, self.gaps) = (Instant::default(), Instant::default(), 0);
         (self.failed_fetches, self.settles_at) = (0, Instant::default());

@@ -169,9 +169,9 @@ impl Contents {
         self.reads.deadline().into_iter().chain(self.streams.deadline()).min()
     }
 
-    pub fn poll(&mut self, ctx: &mut Ctx, sources: impl Fn() -> Vec<ServerId>) {
+    pub fn poll(&mut self, ctx: &mut Ctx, sources: impl Fn(Purpose) -> Vec<ServerId>) {
         for purpose in [Purpose::Read, Purpose::Stream] {
-            self.poll_pulls(ctx, purpose, &sources);
+            self.poll_pulls(ctx, purpose, || sources(purpose));
         }
     }
 

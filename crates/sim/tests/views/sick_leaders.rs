@@ -1,10 +1,11 @@
-//! Rules L11 and L12, and the saves that meet a change of leader. Boston is the home, on the lab's round trips.
+//! Rules L11, L12 and L14, and the saves that meet a change of leader. Boston is the home, on the lab's round trips.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use keel_adversary::Attack;
+use keel_client::Recency;
 use keel_machine::RareEvent;
 use keel_proof::{Committee, Condition, ServerId, SiteId};
 use keel_sim::{Ask, Call, Capacity, Detail, Node, Processors, Shape, Sim, SiteLink};
@@ -35,6 +36,8 @@ struct Run {
     began: Duration,
     /// Each new leader since the fault began.
     leaders: Vec<ServerId>,
+    /// The reads that the home's user makes beside each save.
+    reads: Vec<Recency>,
 }
 
 impl Run {
@@ -56,11 +59,15 @@ impl Run {
 
     fn of(seed: u64, shape: Shape) -> Self {
         let sim = Sim::new(seed, shape, Detail::Nothing);
-        let mut run = Self { sim, freezes: Vec::new(), began: Duration::ZERO, leaders: Vec::new() };
+        let mut run = Self::around(sim);
         run.sim.run_for(ms(2500));
         run.load(ms(1000 + seed * 25));
         run.began = run.sim.now();
         run
+    }
+
+    fn around(sim: Sim) -> Self {
+        Self { began: sim.now(), sim, freezes: Vec::new(), leaders: Vec::new(), reads: Vec::new() }
     }
 
     fn freeze(&mut self, server: ServerId, length: u64, between: u64) {
@@ -88,6 +95,11 @@ impl Run {
             let user = if sim.rng.percent(66) { HOME.0 as usize } else { sim.rng.below(sim.shape.sites()) };
             let file = sim.file(&sim.history.calls.len().to_string());
             sim.ask(user, Ask::Save(file, vec![1; 4000].into(), Condition::Always));
+            for &recency in &self.reads {
+                let nth = sim.rng.below(sim.history.calls.len());
+                let key = sim.file(&nth.to_string());
+                sim.ask(HOME.0 as usize, Ask::Read { key, version: None, range: 0..4000, recency });
+            }
             sim.run_for(STEP);
             if sim.leader(RING) != self.leaders.last().copied().unwrap_or(HOME) {
                 self.leaders.push(sim.leader(RING));
@@ -170,6 +182,46 @@ fn a_home_that_freezes_in_bursts_does_not_lead_until_it_is_well() {
         assert!(p99 <= 100 && longest <= 350 && run.leaders.len() == 1, "frozen for {length} ms at a time");
         assert!(run.sim.run_until(ms(20_000), |sim| sim.leader(RING) == HOME));
     }
+}
+
+/// The 99th percentile of the waits of the reads that began since then, in ms.
+fn read_p99(sim: &Sim, since: Duration, kind: Recency) -> u128 {
+    let is_read = |call: &&Call| matches!(call.ask, Ask::Read { recency, .. } if recency == kind);
+    let reads = sim.history.calls.iter().filter(is_read).filter(|call| call.began.at >= since);
+    let mut waits = Vec::from_iter(reads.map(|call| {
+        let (ended, result) = call.ended.as_ref().unwrap();
+        assert!(result.is_ok(), "{call:?} failed");
+        (ended.at - call.began.at).as_millis()
+    }));
+    waits.sort_unstable();
+    println!("{kind:?}: median {}, p99 {}", waits[waits.len() / 2], waits[waits.len() * 99 / 100]);
+    waits[waits.len() * 99 / 100]
+}
+
+#[test]
+fn reads_leave_a_member_that_freezes_in_bursts_and_return_when_it_is_well() {
+    let kinds = [Recency::NEVER_BACKWARD, Recency::Fresh];
+    let mut run = Run::of(0, Shape { secondaries: vec![SiteId(1); 2], ..Shape::tidewater("boston") });
+    run.reads = kinds.to_vec();
+    let p99s_of = |run: &mut Run, time| {
+        let since = run.sim.now();
+        run.load(time);
+        run.reads.clear();
+        run.load(ms(1000));
+        run.reads = kinds.to_vec();
+        kinds.map(|kind| read_p99(&run.sim, since, kind))
+    };
+    let healthy = p99s_of(&mut run, ms(3000));
+    run.freeze(HOME, 150, 450);
+    run.load(ms(3000));
+    let sick = p99s_of(&mut run, ms(20_000));
+    run.thaw();
+    run.sim.run_for(ms(45_000));
+    run.load(ms(1000));
+    let well = p99s_of(&mut run, ms(3000));
+    assert!(sick[0] <= 40 && sick[1] <= healthy[1] + 60, "{sick:?}, against {healthy:?}");
+    assert!(well[0] <= healthy[0] + 5 && well[1] <= healthy[1] + 20, "{well:?}, against {healthy:?}");
+    assert_eq!(run.sim.check(), Ok(()));
 }
 
 #[test]
@@ -287,7 +339,6 @@ fn a_client_that_knows_only_a_past_leader_does_not_wait_for_it() {
     sim.run_for(ms(3000));
     sim.cut_power(HOME);
     sim.run_for(ms(3000));
-    let began = sim.now();
     for user in 0..sim.shape.sites() {
         for nth in 0..6 {
             sim.ask(
@@ -296,7 +347,7 @@ fn a_client_that_knows_only_a_past_leader_does_not_wait_for_it() {
             );
         }
     }
-    assert!(Run { sim, freezes: Vec::new(), began, leaders: Vec::new() }.needless().1 <= 60);
+    assert!(Run::around(sim).needless().1 <= 60);
 }
 
 #[test]

@@ -57,6 +57,44 @@ fn a_read_that_will_not_wait_takes_nothing_for_damaged() {
     assert_eq!(disk.is_cold(), !is_tmpfs);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_primary_is_made_cold_by_the_waits_of_its_dry_runs_and_not_by_its_readers() {
+    let mut server = Server::new(Role::Primary);
+    server.config.memory_bytes = 16 << 10;
+    if rustix::fs::statfs(server.folder.path()).unwrap().f_type == 0x0102_1994 {
+        return;
+    }
+    let running = server.start();
+    let disk = running.store.disk();
+    let (id, bytes) = chunk(1, 50_000);
+    running.store.write(Part::Reads, Write::Chunk(id, bytes));
+    running.checkpoint(server.certify(1, &saved(&State::empty(disk.nodes(RING)), 0..10)));
+    running.sync(Part::Reads);
+    let files =
+        Vec::from_iter(files_in(server.folder.path()).iter().filter_map(|path| File::open(path).ok()));
+    files.iter().for_each(|file| file.sync_data().unwrap());
+    let read_from_the_device = Lookup::new(move |disk| {
+        for _ in 0..100 {
+            for file in &files {
+                rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+            }
+            assert!(disk.chunk(&id).is_some());
+        }
+    });
+    let read_for = |part| {
+        running.store.prefetch(part, Ticket(1), PrefetchClass::Small, vec![read_from_the_device.clone(); 8]);
+        assert!(matches!(running.completions.recv().unwrap(), Completion::Prefetched(..)));
+    };
+    let began = Instant::now();
+    while !disk.is_cold() {
+        assert!(began.elapsed() < Duration::from_secs(60), "the disk never became cold");
+        read_for(Part::Reads);
+        assert!(!disk.is_cold());
+        read_for(Part::Consensus);
+    }
+}
+
 #[test]
 fn a_prefetch_is_reported_after_its_last_lookup() {
     let (server, count) = (Server::new(Role::Secondary), Arc::new(AtomicUsize::new(0)));

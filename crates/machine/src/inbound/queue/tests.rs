@@ -129,6 +129,21 @@ fn more_keys_give_a_sponsor_no_more_turns_and_not_all_the_memory() {
     assert_eq!(count_from(&take(&mut queue), modest), CLIENT_MESSAGES / 2);
 }
 
+/// At the peak a primary gets about 16 messages of servers in a millisecond, and 5 of clients.
+#[test]
+fn a_long_pass_takes_in_all_that_arrived_during_the_last() {
+    let mut pace = crate::inbound::pace::Pace::new(crate::Part::Consensus);
+    let (mut queue, pass_ms) = (Queue::new(0), 50);
+    pace.on_own_work(Duration::from_millis(pass_ms * 6 / 10));
+    assert!((0..16 * pass_ms).all(|nth| post(&mut queue, server(nth as u32 % 7))));
+    assert!((0..5 * pass_ms).all(|nth| post(&mut queue, user(nth as u8 % 40, nth % 40))));
+    let mut run = Run::giving_clients(2 * pace.for_clients());
+    while queue.next(Instant::default(), &mut run).is_some() {
+        run.took(Duration::from_micros(10));
+    }
+    assert!(!queue.has_work());
+}
+
 #[test]
 fn a_flood_delays_only_its_sender() {
     let mut queue = Queue::new(0);

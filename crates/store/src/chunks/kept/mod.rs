@@ -333,7 +333,7 @@ impl Kept {
         }
         // The index cannot tell whether a lookup will be served from memory. It is far smaller than the packs, so assume
         // that it will while they are.
-        if self.page_cache.is_cold() {
+        if self.page_cache.lacks_much() {
             page_cache::ask_to_wait().ok()?;
         }
         let look =
