@@ -84,7 +84,7 @@ impl Execution {
 
     /// Whether a save of this path would give a file and a folder of this ring one name.
     pub(crate) fn would_clash(&self, key: &Key) -> Result<bool, MissingNode> {
-        let is_taken = matches!(self.room_for(key.project, &key.path, &[])?, Room::Taken(_));
+        let is_taken = matches!(self.room_for(key.project, &key.path, &[], |_| false)?, Room::Taken(_));
         Ok(is_taken && !self.is_live_here(key.project, &key.path)?)
     }
 

@@ -422,7 +422,10 @@ impl<'a> Walk<'a> {
             self.listing.keys.extend(if kind == Kind::Folder { of_profile() } else { Some(entry) });
             return Ok(());
         }
-        ensure!(self.prefix_bytes + name.len() <= PATH_BYTES, "its path in Keel would have over {PATH_BYTES} bytes");
+        ensure!(
+            self.prefix_bytes + name.len() <= PATH_BYTES,
+            "its path in Keel would have over {PATH_BYTES} bytes"
+        );
         let is_own_to_read = stat.st_uid == self.user && stat.st_mode & OWNER_READS != 0;
         if kind == Kind::File && !is_own_to_read {
             rustix::fs::accessat(folder, part, Access::READ_OK, AtFlags::empty()).map_err(io::Error::from)?;
