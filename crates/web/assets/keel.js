@@ -201,6 +201,12 @@ class Uploads {
   }
 
   async #save(upload, isRetry = false) {
+    // Whoever may only add can ask nothing, and replaces nothing.
+    if (!this.#panel.dataset.latest) {
+      const { words, version } = await this.#send(upload);
+      if (!version) throw new Error(words);
+      return words;
+    }
     const path = this.#panel.dataset.folder + hex(upload.path);
     // The page has a moment for each ring, which begins with that ring's first path.
     const moment = this.#panel.dataset.shown.split(",").findLast((part) => part.split(".")[0] <= path);
@@ -219,16 +225,19 @@ class Uploads {
       if (!answers.has(whose)) answers.set(whose, this.#ask(upload.path, latest, newer));
       if (!(await answers.get(whose))) throw new Error("Skipped, since it exists.");
     }
-    const address = `${this.#panel.dataset.content}${encodeURIComponent(upload.path)}&latest=${latest}`;
-    const { status, words, version } = await (upload.file.size <= SMALL_BYTES
-      ? this.#small.add({ ...upload, latest }, upload.file.size)
-      : this.#lanes.run(() => put(address, upload)));
+    const { status, words, version } = await this.#send(upload, latest);
     // The nearest server had not heard of someone's new file. Now it has.
     if (status === CONFLICT && latest === "0" && !isRetry && upload.file.size <= RESENT_BYTES)
       return this.#save(upload, true);
     if (!version) throw new Error(words);
     this.#saved.set(path, version);
     return words;
+  }
+
+  #send(upload, latest) {
+    if (upload.file.size <= SMALL_BYTES) return this.#small.add({ ...upload, latest }, upload.file.size);
+    const address = `${this.#panel.dataset.content}${encodeURIComponent(upload.path)}`;
+    return this.#lanes.run(() => put(latest ? `${address}&latest=${latest}` : address, upload));
   }
 
   async #ask(path, version, newer) {
@@ -317,6 +326,11 @@ function acceptUploads(uploads) {
 
 addEventListener("click", ({ target }) => {
   if (target.closest("[data-back]")) history.back();
+  const copier = target.closest("[data-copies]");
+  if (copier) {
+    const text = document.getElementById(copier.dataset.copies).textContent;
+    navigator.clipboard.writeText(text).then(() => (copier.textContent = "Copied"));
+  }
   const opener = target.closest("[data-opens]");
   if (opener) document.getElementById(opener.dataset.opens).click();
 });

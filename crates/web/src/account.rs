@@ -29,8 +29,8 @@ pub struct Host {
     /// The site's own user, on whose connections all accounts run.
     pub handle: Handle,
     pub monitor: Arc<Monitor>,
-    budget: Budget,
-    turns: Arc<Turns>,
+    pub budget: Budget,
+    pub turns: Arc<Turns>,
 }
 
 /// What an account at a lab's site has beside one at a user's own.
@@ -192,9 +192,14 @@ impl Target {
         self.account.links().project(self.project.name()).showing(self.project.id())
     }
 
-    /// The user's right in the target's ring. It only decides which buttons are shown: the ring enforces it.
+    /// The user's right at the target, by its ring. It only decides which buttons are shown: the ring enforces it.
     pub async fn right(&self) -> Result<Option<Right>> {
-        Ok(self.project.right_at(&self.path).await?)
+        let right = self.project.right_at(&self.path).await?;
+        if right.is_none() || right >= Some(Right::Write) || self.project.is_read_only() {
+            return Ok(right);
+        }
+        let grants = self.project.nearby().own_grants().await?;
+        Ok(right.max(grants.iter().filter(|grant| grant.covers(&self.path)).map(|grant| grant.right).max()))
     }
 
     /// After a conflict, says who has changed the file.

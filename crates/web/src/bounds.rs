@@ -3,16 +3,19 @@
 //! She has a few turns of each kind. Work that may hold much memory also needs one of the site's turns. She waits for at
 //! most one of those at a time, so they go round.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{Extensions, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use futures_util::{Stream, StreamExt, stream};
+use keel_http::Peer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::failure::Failure;
@@ -21,11 +24,16 @@ use crate::failure::Failure;
 const OPEN: usize = 32;
 /// Her connections that no stranger's can displace.
 const KEPT: usize = 24;
+const KEPT_BY_LINKS: usize = 400;
 const PAGES: usize = 3;
 const UPLOADS: usize = 4;
 const ZIPS: usize = 2;
 /// Searches, plans and long listings, of all people together. Each may hold 10,000 names.
 const LONG_JOBS: usize = 8;
+
+/// What a stranger can make the site ask of another server waits in one of these queues, by her address.
+const QUEUES: usize = 32;
+const TURNS_OF_A_QUEUE: usize = 4;
 
 /// A request whose body stalls for this long has failed.
 const STALL: Duration = Duration::from_secs(60);
@@ -39,6 +47,7 @@ pub struct Turns {
     zips: Arc<Semaphore>,
     long_job: Arc<Semaphore>,
     all_long_jobs: Arc<Semaphore>,
+    kept_by_links: Arc<Semaphore>,
 }
 
 /// It is given back when it is dropped.
@@ -52,20 +61,31 @@ pub struct LongJob {
 
 impl Default for Turns {
     fn default() -> Self {
-        Self::among(Arc::new(Semaphore::new(LONG_JOBS)))
+        Self::among(Semaphore::new(LONG_JOBS).into(), Semaphore::new(KEPT_BY_LINKS).into())
     }
 }
 
 impl Turns {
-    fn among(all_long_jobs: Arc<Semaphore>) -> Self {
+    fn among(all_long_jobs: Arc<Semaphore>, kept_by_links: Arc<Semaphore>) -> Self {
         let [open, kept, pages, uploads, zips, long_job] =
             [OPEN, KEPT, PAGES, UPLOADS, ZIPS, 1].map(|turns| Arc::new(Semaphore::new(turns)));
-        Self { open, kept, pages, uploads, zips, long_job, all_long_jobs }
+        Self { open, kept, pages, uploads, zips, long_job, all_long_jobs, kept_by_links }
     }
 
     /// The turns of another person at the same site.
     pub fn for_another(&self) -> Self {
-        Self::among(Arc::clone(&self.all_long_jobs))
+        Self::among(Arc::clone(&self.all_long_jobs), Arc::clone(&self.kept_by_links))
+    }
+
+    /// The turns of a link. All links together keep only so many connections.
+    pub fn for_a_link(&self) -> Self {
+        Self { kept: Arc::clone(&self.kept_by_links), ..self.for_another() }
+    }
+
+    pub fn open(&self, request: &Extensions) -> Result<Turn, Failure> {
+        let turn = one_of(&self.open)?;
+        keel_http::keep_connection_within(request, &self.kept);
+        Ok(turn)
     }
 
     pub async fn upload(&self) -> Turn {
@@ -73,12 +93,37 @@ impl Turns {
     }
 
     pub fn zip(&self) -> Result<Turn, Failure> {
-        let busy = |_| too_many("you are already downloading two folders; try again when one has ended");
+        let busy = |_| too_many("two folders are being downloaded already; try again when one has ended");
         Arc::clone(&self.zips).try_acquire_owned().map_err(busy)
     }
 
     pub async fn long_job(&self) -> LongJob {
         LongJob { _turns: Some([take(&self.long_job).await, take(&self.all_long_jobs).await]) }
+    }
+}
+
+pub struct Queues {
+    all: [Arc<Semaphore>; QUEUES],
+    hasher: RandomState,
+}
+
+impl Default for Queues {
+    fn default() -> Self {
+        Self {
+            all: std::array::from_fn(|_| Semaphore::new(TURNS_OF_A_QUEUE).into()),
+            hasher: RandomState::new(),
+        }
+    }
+}
+
+impl Queues {
+    pub async fn turn_of(&self, Peer(address): Peer) -> Turn {
+        // One IPv6 network has any number of addresses.
+        let network = match address.to_canonical() {
+            IpAddr::V4(address) => u128::from(address.to_bits()),
+            IpAddr::V6(address) => address.to_bits() >> 80,
+        };
+        take(&self.all[self.hasher.hash_one(network) as usize % QUEUES]).await
     }
 }
 
@@ -90,18 +135,29 @@ fn too_many(detail: &str) -> Failure {
     Failure::new(StatusCode::TOO_MANY_REQUESTS, detail)
 }
 
+pub fn one_of(turns: &Arc<Semaphore>) -> Result<Turn, Failure> {
+    let busy = |_| too_many("too many of these requests are under way; let some end, and try again");
+    Arc::clone(turns).try_acquire_owned().map_err(busy)
+}
+
 /// Counts a request as open until its answer has been sent.
-pub async fn count_as_open(State(turns): State<Arc<Turns>>, request: Request, next: Next) -> Response {
-    let Ok(turn) = Arc::clone(&turns.open).try_acquire_owned() else {
-        return too_many("you have too many requests under way; let some end, and try again").into_response();
-    };
-    keel_http::keep_connection_within(request.extensions(), &turns.kept);
-    let (mut head, body) = next.run(request).await.into_parts();
+pub async fn count_as_open(
+    State(turns): State<Arc<Turns>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    let turn = turns.open(request.extensions())?;
+    Ok(holding(turn, next.run(request).await))
+}
+
+/// The same answer, which holds these turns until it has been sent.
+pub fn holding(turns: impl Send + 'static, response: Response) -> Response {
+    let (mut head, body) = response.into_parts();
     // A stream does not know its length.
     if let Some(length) = body.size_hint().exact() {
         head.headers.entry(header::CONTENT_LENGTH).or_insert(HeaderValue::from(length));
     }
-    let body = body.into_data_stream().inspect(move |_| _ = &turn);
+    let body = body.into_data_stream().inspect(move |_| _ = &turns);
     Response::from_parts(head, Body::from_stream(body))
 }
 

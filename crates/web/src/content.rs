@@ -8,6 +8,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
+use keel::{Project, Version};
 use keel_proof::Document;
 use serde::Deserialize;
 
@@ -37,19 +38,22 @@ pub fn attachment(name: &str, media_type: &str, body: impl Into<Body>) -> Respon
     (headers, body.into()).into_response()
 }
 
-/// Serves a version's bytes, or one range of them so that a browser can resume.
 pub async fn download(target: Target, request: HeaderMap) -> Result<Response> {
     let (version, _) = target.version().await?;
-    let file = target.project.open_followed(target.path(), version).await?;
+    send(&target.project, target.path(), version, &request).await
+}
+
+/// Serves a version's bytes, or one range of them so that a browser can resume.
+pub async fn send(project: &Project, path: &str, version: Version, request: &HeaderMap) -> Result<Response> {
+    let file = project.open_followed(path, version).await?;
     let content = file.entry().version.as_ref().and_then(|it| it.content).expect("a delete cannot be opened");
     let tag: ETag = format!("\"{}\"", content.root).parse().expect("a quoted hash is an entity tag");
-    let part = wanted_range(&request, &tag, content.size);
+    let part = wanted_range(request, &tag, content.size);
     let range = part.clone().unwrap_or(0..content.size);
 
     // If the download fails, the body ends in an error, and the browser sees a broken transfer.
     let body = Body::from_stream(file.stream(range.clone()));
-    let mut response =
-        attachment(pages::name_of(target.path()), image_type(target.path()).unwrap_or(OPAQUE), body);
+    let mut response = attachment(pages::name_of(path), image_type(path).unwrap_or(OPAQUE), body);
     // The length tells a browser that a download was cut short, and the tag lets it resume.
     response.headers_mut().typed_insert(tag);
     response.headers_mut().typed_insert(AcceptRanges::bytes());

@@ -1,6 +1,7 @@
 //! The changes that a form asks for. Each ends in a redirect to the page that shows its result.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Form;
 use axum::extract::{Path, Query, State};
@@ -8,8 +9,9 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Redirect, Response};
 use keel::plan::{Consent, Intent, Restore};
 use keel::raw::{Cause, PrivacyError};
-use keel::{AddedKeys, Condition, ErrorKind, Fingerprint, VersionNumber};
-use keel_proof::{Right, Setting};
+use keel::{AddedKeys, Condition, ErrorKind, Fingerprint, LinkRight, VersionNumber};
+use keel_proof::{Right, Setting, Time};
+use maud::Markup;
 use serde::Deserialize;
 
 use crate::account::{Account, Target};
@@ -21,7 +23,8 @@ use crate::pages;
 /// the latest, so it neither undoes a colleague's save nor applies twice if the browser sends it again.
 #[derive(Deserialize)]
 pub struct Seen {
-    latest: u64,
+    /// Whoever may only add has seen none, and replaces nothing.
+    pub latest: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -36,7 +39,7 @@ pub struct NewDevice {
 }
 
 #[derive(Deserialize)]
-pub struct EndedDevice {
+pub struct Ended {
     key: String,
 }
 
@@ -47,6 +50,9 @@ pub struct Grant {
     /// The right that the user has agreed to lower.
     had: Option<String>,
     added: Option<Added>,
+    /// For how long. Zero means with no end.
+    #[serde(default)]
+    days: u16,
 }
 
 /// What becomes of the keys that a removed member had brought into a private project.
@@ -55,6 +61,13 @@ pub struct Grant {
 enum Added {
     Remove,
     Keep,
+}
+
+#[derive(Deserialize)]
+pub struct NewLink {
+    right: Level,
+    days: u16,
+    gigabytes: Option<f64>,
 }
 
 #[derive(Deserialize)]
@@ -67,6 +80,7 @@ pub struct Acceptance {
 #[serde(rename_all = "lowercase")]
 enum Level {
     None,
+    Add,
     Read,
     Write,
     Own,
@@ -76,6 +90,7 @@ impl Level {
     fn right(&self) -> Option<Right> {
         match self {
             Self::None => None,
+            Self::Add => Some(Right::Add),
             Self::Read => Some(Right::Read),
             Self::Write => Some(Right::Write),
             Self::Own => Some(Right::Own),
@@ -85,7 +100,7 @@ impl Level {
 
 impl Seen {
     pub fn condition(&self) -> Condition {
-        Condition::Version(VersionNumber(self.latest))
+        self.latest.map_or(Condition::Absent, |latest| Condition::Version(VersionNumber(latest)))
     }
 }
 
@@ -119,10 +134,7 @@ pub async fn add_device(
     Ok(Redirect::to(&format!("{}?invited", account.links().devices())))
 }
 
-pub async fn end_device(
-    State(account): State<Arc<Account>>,
-    Form(form): Form<EndedDevice>,
-) -> Result<Redirect> {
+pub async fn end_device(State(account): State<Arc<Account>>, Form(form): Form<Ended>) -> Result<Redirect> {
     let key = account.keel.device_named(&form.key).await?;
     account.keel.end_device(key).await?;
     Ok(Redirect::to(&format!("{}?ended={key}", account.links().devices())))
@@ -137,7 +149,7 @@ pub async fn delete(target: Target, Query(seen): Query<Seen>) -> Result<Redirect
 /// Saves an old version again, as the newest.
 pub async fn restore(target: Target, Query(seen): Query<Seen>) -> Result<Redirect> {
     let number = target.number.ok_or_else(|| Failure::malformed("name the version to restore"))?;
-    let restore = Restore::Version { number, replaces: Some(VersionNumber(seen.latest)) };
+    let restore = Restore::Version { number, replaces: Some(VersionNumber(seen.latest.unwrap_or(0))) };
     let restored = async {
         let plan = target.project.plan_restore(target.path(), restore).await?;
         let done = plan.run(Consent::Withheld, || {}).await?.into_result()?;
@@ -170,18 +182,23 @@ async fn unless_repeated(
 }
 
 pub async fn share(target: Target, Form(form): Form<Grant>) -> Result<Response> {
+    let target = target.into_folder();
     let who = form.who.trim();
     let right = form.right.right();
     let mut grant = match target.project.plan_grant(who, right, Intent::Unknowing).await {
-        Err(error) if error.claimed_key().is_some() => return Err(error.into()),
+        // The page of people has only the form for the whole project, and with no end.
+        Err(error) if error.claimed_key().is_some() || !target.path().is_empty() || form.days > 0 => {
+            return Err(error.into());
+        }
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Invalid) => {
             let page = pages::people_after_a_slip(&target, who, right, &error).await?;
             return Ok((Failure::status_of(&error), page).into_response());
         }
-        grant => grant?,
+        grant => grant?.in_folder(target.path()),
     };
+    grant.until = in_days(form.days);
     if grant.lowers() && form.had != Some(pages::form_word(grant.had())) {
-        return Ok(pages::lower_right(&target, &grant).await.into_response());
+        return Ok(pages::lower_right(&target, &grant, form.days).await.into_response());
     }
     grant.added_keys = form.added.map(|added| match added {
         Added::Remove => AddedKeys::Remove,
@@ -191,7 +208,7 @@ pub async fn share(target: Target, Form(form): Form<Grant>) -> Result<Response> 
         let Cause::Privacy(PrivacyError::AddedKeys(keys)) = error.as_raw() else { return Err(error.into()) };
         return Ok(pages::added_keys(&target, &grant, keys).await.into_response());
     }
-    if target.keel().is_mine(&grant.key) && right.is_none() {
+    if target.keel().is_mine(&grant.key) && right.is_none() && target.path().is_empty() {
         return Ok(Redirect::to(&target.account.links().projects()).into_response());
     }
     Ok(Redirect::to(&with(&target.links().people(), "changed", grant.key)).into_response())
@@ -213,4 +230,28 @@ pub async fn accept(
             (StatusCode::FORBIDDEN, pages::accept_again(&account, &project, &failure.detail)).into_response()
         }
     }
+}
+
+fn in_days(days: u16) -> Option<Time> {
+    if days == 0 { None } else { Some(keel_net::now() + Duration::from_secs(86_400) * days.into()) }
+}
+
+/// The answer is the only page that ever shows the link.
+pub async fn create_link(target: Target, Form(form): Form<NewLink>) -> Result<Markup> {
+    let right = match (form.right, form.gigabytes) {
+        (Level::Read, _) => LinkRight::Read,
+        (Level::Add, Some(gigabytes)) if gigabytes > 0.0 => LinkRight::Add((gigabytes * 1e9) as u64),
+        _ => return Err(Failure::malformed("a link may read, or add up to some size")),
+    };
+    let until = in_days(form.days).ok_or_else(|| Failure::malformed("a link needs an end"))?;
+    Ok(pages::new_link(&target, &target.project.create_link(target.path(), right, until).await?))
+}
+
+pub async fn end_link(target: Target, Form(form): Form<Ended>) -> Result<Redirect> {
+    let links = target.project.share_links().await?;
+    // If it is not there, it has ended already.
+    if let Some(link) = links.iter().find(|link| link.key.to_string() == form.key) {
+        target.project.end_link(link.key).await?;
+    }
+    Ok(Redirect::to(&target.links().people()))
 }

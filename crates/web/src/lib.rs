@@ -5,6 +5,7 @@
 //!
 //! - `site` listens. `guard` limits what a browser may do with the answer, and on a user's own site checks her token.
 //! - `lab` does that on a lab's site, by OpenID Connect.
+//! - `visits` serves the holders of links, who have no session.
 //! - `routes` has the table of one person's routes, and `bounds` her share of the site.
 //! - `pages` renders HTML, `content`, `zip` and `uploads` move bytes, and `folders` and `forms` make the other changes.
 //!
@@ -30,10 +31,11 @@ mod retention;
 mod routes;
 mod site;
 mod uploads;
+mod visits;
 mod zip;
 
 pub use demo_provider::DemoProvider;
 pub use keel_http::{Options, Tls};
 pub use lab::LabSettings;
-pub use login::Login;
+pub use login::{Login, cluster_at};
 pub use site::Site;

@@ -25,6 +25,10 @@ pub fn escape_name(name: &str) -> String {
     utf8_percent_encode(name, ESCAPED_IN_NAMES).to_string()
 }
 
+pub fn escape_path(path: &str) -> String {
+    utf8_percent_encode(path, ESCAPED_IN_QUERIES).to_string()
+}
+
 /// Adds a parameter to an address that has a query already.
 pub fn with(address: &str, name: &str, value: impl ToString) -> String {
     format!("{address}&{name}={}", utf8_percent_encode(&value.to_string(), ESCAPED_IN_QUERIES))
@@ -88,7 +92,20 @@ impl ProjectLinks<'_> {
     }
 
     pub fn share(self) -> String {
-        self.to_change("/people", "")
+        self.share_folder("")
+    }
+
+    pub fn share_folder(self, folder: &str) -> String {
+        self.to_change("/people", folder)
+    }
+
+    /// The page that has this form is at the same address.
+    pub fn create_link(self, path: &str) -> String {
+        self.to_change("/share", path)
+    }
+
+    pub fn end_link(self) -> String {
+        self.to_change("/end-link", "")
     }
 
     pub fn folder(self, path: &str) -> String {

@@ -1,6 +1,6 @@
-//! The machine's side of `keel login URL`.
+//! The machine's side of `keel login URL`, and of `keel link open`.
 //!
-//! It makes a ticket, whose public half its user pastes into the site. The site's key for her then invites that ticket.
+//! A login makes a ticket, whose public half its user pastes into the site. The site's key for her then invites that ticket.
 //! A link would be easier, but then anyone could send her one for a ticket of his own.
 
 use std::io;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::http::{Request, StatusCode};
 use keel::{DeviceInvite, Welcome};
-use keel_proof::{Document, PublicKey, SecretKey};
+use keel_proof::{DirectoryFile, Document, PublicKey, SecretKey};
 use reqwest::Url;
 
 use crate::fetch::{Fetcher, is_safe};
@@ -70,4 +70,12 @@ impl Login {
 
 fn not_a_site(answer: impl std::fmt::Display) -> io::Error {
     io::Error::other(format!("it answers with {answer}, and not as a lab's site does"))
+}
+
+/// The cluster that a link's site says it belongs to. The link itself shows whether that is true.
+pub async fn cluster_at(site: &str) -> io::Result<DirectoryFile> {
+    let url = Url::parse(&format!("{site}/link/cluster.keel")).map_err(io::Error::other)?;
+    let request = Request::get(url.as_str()).body(Vec::new()).map_err(io::Error::other)?;
+    let answer = Fetcher::towards(&url)?.fetch(request).await?;
+    DirectoryFile::from_text(answer.body()).map_err(|_| not_a_site(answer.status()))
 }

@@ -27,6 +27,8 @@ pub fn routes_of(account: Arc<Account>) -> Router {
         .route("/projects/{project}/accept", post(forms::accept))
         .route("/projects/{project}/snapshots", get(pages::snapshots))
         .route("/projects/{project}/people", get(pages::people).post(forms::share))
+        .route("/projects/{project}/share", get(pages::sharing).post(forms::create_link))
+        .route("/projects/{project}/end-link", post(forms::end_link))
         .route("/devices", get(pages::devices).post(forms::add_device))
         .route("/devices/end", post(forms::end_device))
         .route("/cluster", get(pages::cluster))

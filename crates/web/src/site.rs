@@ -17,7 +17,7 @@ use crate::account::Host;
 use crate::credentials::Credentials;
 use crate::lab::{self, Lab, LabSettings};
 use crate::routes::routes_of;
-use crate::{guard, pages};
+use crate::{guard, pages, visits};
 
 /// The most that a form may hold. An upload is streamed, and has no limit.
 const FORM_BYTES: usize = 16_000;
@@ -77,9 +77,10 @@ impl Site {
     ) -> Self {
         let url = listener.url().to_owned();
         let routes = routes
-            .merge(for_anyone(host))
+            .merge(assets())
             .layer(DefaultBodyLimit::max(FORM_BYTES))
             .layer(from_fn(guard::refuse_other_origins))
+            .merge(visits::routes(host))
             .layer(map_response(guard::confine));
         tasks.spawn(listener.serve(TowerToHyperService::new(routes)));
         let monitor = Arc::clone(&host.monitor);
@@ -98,8 +99,7 @@ impl Site {
     }
 }
 
-/// The routes that both kinds of site serve with no session.
-fn for_anyone(_host: &Host) -> Router {
+fn assets() -> Router {
     Router::new()
         .route("/keel.css", asset("text/css; charset=utf-8", crate::document::STYLE))
         .route("/keel.js", asset("text/javascript; charset=utf-8", include_str!("../assets/keel.js")))

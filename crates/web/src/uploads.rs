@@ -3,17 +3,21 @@
 //! A browser makes six requests at once, and each waits for a round trip between sites. So the script asks about many
 //! files in one request, and sends the small ones in one more.
 
+use std::io;
+
 use axum::Json;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Query;
+use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
-use keel::{Condition, ErrorKind, Saved, Shown, Version, VersionNumber};
+use keel::{ErrorKind, Keel, Saved, Shown, Version};
+use keel_http::{Budget, Share};
 use serde::{Deserialize, Serialize};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_util::io::StreamReader;
 
 use crate::account::Target;
-use crate::bounds::unless_stalled;
+use crate::bounds::{Turn, Turns, unless_stalled};
 use crate::failure::{Failure, Result};
 use crate::forms::Seen;
 use crate::pages;
@@ -45,20 +49,29 @@ pub struct Latest {
 #[derive(Deserialize)]
 struct Sent {
     name: String,
-    latest: String,
+    latest: Option<String>,
     size: usize,
 }
+
+pub struct SmallFile {
+    pub name: String,
+    seen: Seen,
+    pub bytes: Bytes,
+}
+
+/// What an upload holds of its user's turns, and of the site's memory.
+pub type Room = (Turn, Share);
 
 /// What became of one file.
 #[derive(Serialize)]
 pub struct Receipt {
     status: u16,
-    words: String,
+    pub words: String,
     version: Option<String>,
 }
 
 pub async fn latest(target: Target, body: Body) -> Result<Json<Vec<Latest>>> {
-    let (bytes, _share) = read_batch(&target, body).await?;
+    let (bytes, _room) = read_batch(body, &target.account.turns, &target.account.budget).await?;
     let asked: Vec<Asked> = parse(&bytes)?;
     Ok(Json(try_join_all(asked.iter().map(|it| latest_of(&target, it))).await?))
 }
@@ -67,8 +80,8 @@ async fn latest_of(target: &Target, asked: &Asked) -> Result<Latest> {
     let path = format!("{}{}", target.path(), asked.name);
     let shown = asked.shown.as_deref().map(str::parse::<Shown>).transpose().map_err(Failure::malformed)?;
     let found = match look_up(target, &path).await {
-        // The save says what is wrong with the name, or that its user may only add.
-        Err(error) if matches!(error.kind(), ErrorKind::Invalid | ErrorKind::Denied) => None,
+        // The save says what is wrong with the name.
+        Err(error) if error.kind() == ErrorKind::Invalid => None,
         found => found?,
     };
     Ok(Latest {
@@ -89,56 +102,64 @@ async fn look_up(target: &Target, path: &str) -> keel::Result<Option<Version>> {
 
 /// Saves the request's body. A body that is cut short is an error, and saves nothing.
 pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Result<Json<Receipt>> {
-    let _turn = target.account.turns.upload().await;
-    let _share = target.account.budget.for_upload(body.size_hint().upper()).await;
-    let bytes = StreamReader::new(unless_stalled(body));
-    match target.project.write_from(target.path(), bytes, seen.condition()).await {
-        Ok(saved) => Ok(Json(Receipt::of(&target, &saved))),
+    let _room = room_for(body.size_hint().upper(), &target.account.turns, &target.account.budget).await;
+    match target.project.write_from(target.path(), at_most(body, u64::MAX), seen.condition()).await {
+        Ok(saved) => Ok(Json(Receipt::of(target.keel(), &saved))),
         Err(error) => Err(target.explain(target.path(), error).await),
     }
 }
 
 /// Saves each file of a batch by itself. A batch that is cut short saves none.
 pub async fn upload_many(target: Target, body: Body) -> Result<Json<Vec<Receipt>>> {
-    let (mut bytes, _share) = read_batch(&target, body).await?;
+    let (files, _room) = read_files(body, &target.account.turns, &target.account.budget).await?;
+    Ok(Json(join_all(files.iter().map(|file| save(&target, file))).await))
+}
+
+async fn save(target: &Target, file: &SmallFile) -> Receipt {
+    let path = format!("{}{}", target.path(), file.name);
+    match Box::pin(target.project.write_from(&path, &file.bytes[..], file.seen.condition())).await {
+        Ok(saved) => Receipt::of(target.keel(), &saved),
+        Err(error) => Box::pin(target.explain(&path, error)).await.into(),
+    }
+}
+
+pub async fn room_for(length: Option<u64>, turns: &Turns, budget: &Budget) -> Room {
+    (turns.upload().await, budget.for_upload(length).await)
+}
+
+/// A body's bytes, which end in an error if there are more than `most`.
+pub fn at_most(body: Body, most: u64) -> impl AsyncRead + Unpin {
+    let mut left = most;
+    StreamReader::new(unless_stalled(body).map(move |bytes| {
+        let bytes = bytes?;
+        left = left.checked_sub(bytes.len() as u64).ok_or(io::ErrorKind::FileTooLarge)?;
+        Ok::<_, io::Error>(bytes)
+    }))
+}
+
+pub async fn read_files(body: Body, turns: &Turns, budget: &Budget) -> Result<(Vec<SmallFile>, Room)> {
+    let (mut bytes, room) = read_batch(body, turns, budget).await?;
     let line = bytes.iter().position(|byte| *byte == b'\n').map_or(0, |end| end + 1);
-    let files: Vec<Sent> = parse(&bytes.split_to(line))?;
-    if files.iter().try_fold(0, |sum: usize, file| sum.checked_add(file.size)) != Some(bytes.len()) {
+    let sent: Vec<Sent> = parse(&bytes.split_to(line))?;
+    if sent.iter().try_fold(0, |sum: usize, file| sum.checked_add(file.size)) != Some(bytes.len()) {
         return Err(Failure::malformed("the files' sizes do not add up to what was sent"));
     }
-    let mut saves = Vec::new();
-    for file in &files {
-        let condition = Condition::Version(VersionNumber(file.latest.parse().map_err(Failure::malformed)?));
-        saves.push(save(
-            &target,
-            format!("{}{}", target.path(), file.name),
-            bytes.split_to(file.size),
-            condition,
-        ));
+    let mut files = Vec::new();
+    for Sent { name, latest, size } in sent {
+        let seen = Seen { latest: latest.map(|it| it.parse()).transpose().map_err(Failure::malformed)? };
+        files.push(SmallFile { name, seen, bytes: bytes.split_to(size) });
     }
-    Ok(Json(join_all(saves).await))
+    Ok((files, room))
 }
 
-async fn save(target: &Target, path: String, bytes: Bytes, condition: Condition) -> Receipt {
-    match Box::pin(target.project.write_from(&path, &bytes[..], condition)).await {
-        Ok(saved) => Receipt::of(target, &saved),
-        Err(error) => {
-            let Failure { status, detail, .. } = Box::pin(target.explain(&path, error)).await;
-            Receipt { status: status.as_u16(), words: keel::printable(&detail), version: None }
-        }
-    }
-}
-
-/// Also returns what the batch holds of its user's turns and of the site's memory.
-async fn read_batch(target: &Target, body: Body) -> Result<(Bytes, impl Send + use<>)> {
+async fn read_batch(body: Body, turns: &Turns, budget: &Budget) -> Result<(Bytes, Room)> {
     let length = body.size_hint().exact().filter(|length| *length <= BATCH_BYTES);
     let length = length.ok_or_else(|| Failure::malformed("a batch may have at most 3 MiB"))?;
-    let turn = target.account.turns.upload().await;
     // Each file holds far more while it is saved than its name takes here.
-    let share = target.account.budget.for_upload(Some(length * 64)).await;
+    let room = room_for(Some(length * 64), turns, budget).await;
     let mut bytes = Vec::with_capacity(length as usize);
-    StreamReader::new(unless_stalled(body)).read_to_end(&mut bytes).await.map_err(Failure::malformed)?;
-    Ok((bytes.into(), (turn, share)))
+    at_most(body, length).read_to_end(&mut bytes).await.map_err(Failure::malformed)?;
+    Ok((bytes.into(), room))
 }
 
 fn parse<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<Vec<T>> {
@@ -150,9 +171,15 @@ fn parse<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<Vec<T>> {
 }
 
 impl Receipt {
-    fn of(target: &Target, saved: &Saved) -> Self {
-        let signers = pages::signers(target.keel(), &saved.certificate).join(", ");
+    pub fn of(keel: &Keel, saved: &Saved) -> Self {
+        let signers = pages::signers(keel, &saved.certificate).join(", ");
         let words = format!("Saved as version {}. Signed by {signers}.", saved.version);
         Self { status: 200, words, version: Some(saved.version.0.to_string()) }
+    }
+}
+
+impl From<Failure> for Receipt {
+    fn from(Failure { status, detail, .. }: Failure) -> Self {
+        Self { status: status.as_u16(), words: keel::printable(&detail), version: None }
     }
 }

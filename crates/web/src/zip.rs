@@ -26,6 +26,9 @@ const MOST_FILES: usize = 100_000;
 /// What the archive's index holds for a file until the end, beside its name.
 const INDEX_BYTES: usize = 300;
 
+/// So one person's two zips, with those of all links, leave some of the budget to others.
+const MOST_INDEX_BYTES: usize = 40_000_000;
+
 /// Files up to this size are read whole, several at once.
 const SMALL_BYTES: u64 = 64 * 1024;
 const SMALL_AT_ONCE: usize = 16;
@@ -51,7 +54,7 @@ struct Archive {
 pub async fn of_folder(project: Project, folder: String, turns: &Turns, budget: &Budget) -> Result<Response> {
     let turn = turns.zip()?;
     let index_bytes = index_bytes(&project, &folder).await?;
-    let share = budget.answers.reserve(index_bytes + SMALL_AT_ONCE * SMALL_BYTES as usize).await;
+    let share = budget.bodies.reserve(index_bytes + SMALL_AT_ONCE * SMALL_BYTES as usize).await;
     let name = if folder.is_empty() { project.name() } else { name_of(&folder) };
     let top = if is_portable(name) { name.to_owned() } else { "folder".into() };
     let file_name = format!("{top}.zip");
@@ -78,7 +81,7 @@ async fn index_bytes(project: &Project, folder: &str) -> Result<usize> {
             .iter()
             .map(|(Listed::File { path, .. } | Listed::Folder { path })| INDEX_BYTES + path.len())
             .sum::<usize>();
-        if files > MOST_FILES || bytes > MOST_FILES * 2 * INDEX_BYTES {
+        if files > MOST_FILES || bytes > MOST_INDEX_BYTES {
             let why = format!(
                 "a zip takes at most {MOST_FILES} files, and fewer if their names are long; download the subfolders"
             );

@@ -1,6 +1,6 @@
 """Measures a lab's site under a crowd: its memory, and how long each act takes. Every answer is checked.
 
-Run it with the tools of `cargo xtask web`, and `keel` on the path: crowd.py [PEOPLE] [SECONDS] [GREEDY_THREADS]
+Run it with the tools of `cargo xtask web`, and `keel` on the path: crowd.py [PEOPLE] [SECONDS] [GREEDY_THREADS] [STRANGERS]
 """
 
 import collections
@@ -36,7 +36,9 @@ def batch(client, folder):
 
 
 def is_whole(answer):
-    return answer.status == 200 and len(zipfile.ZipFile(io.BytesIO(answer.body)).namelist()) == 50
+    return answer.status == 200 and sum(
+        not it.is_dir() for it in zipfile.ZipFile(io.BytesIO(answer.body)).infolist()
+    ) == 50
 
 
 ACTS = {
@@ -101,6 +103,17 @@ def greedy(lab, threads, seconds, start):
     run_all([threading.Thread(target=keep_asking) for _ in range(threads)])
 
 
+def strangers(lab, count, seconds, start):
+    """Each sends most of a long head, and no more."""
+    tls, site = Client(lab).tls, urlsplit(lab.url)
+    held = []
+    for _ in range(count):
+        held.append(tls.wrap_socket(socket.create_connection((site.hostname, site.port)), server_hostname=site.hostname))
+        held[-1].sendall(b"GET / HTTP/1.1\r\nPadding: " + b"x" * 30_000)
+    start.wait()
+    time.sleep(seconds)
+
+
 def people(lab, numbers, seconds, start, out):
     results = []
     run_all([threading.Thread(target=person, args=(lab, number, seconds, start, results)) for number in numbers])
@@ -124,14 +137,15 @@ def fill(cluster, folder):
     cluster.keel("share", "demo", "@crowd", "--right", "write")
 
 
-def main(count=300, seconds=60, greedy_threads=0):
+def main(count=300, seconds=60, greedy_threads=0, idle_strangers=0):
     with Cluster("keel", "demo") as cluster, tempfile.TemporaryDirectory() as folder:
         lab = Lab(cluster, Path(folder), "crowd", invitations=count + 1)
         lab.start_site("site", demo_provider(cluster))
         fill(cluster, Path(folder))
         fork = multiprocessing.get_context("fork")
-        start, out = fork.Barrier(count + 1), fork.Queue()
+        start, out = fork.Barrier(count + 2), fork.Queue()
         fork.Process(target=greedy, args=(lab, greedy_threads, seconds, start)).start()
+        fork.Process(target=strangers, args=(lab, idle_strangers, seconds, start)).start()
         for first in range(PROCESSES):
             fork.Process(target=people, args=(lab, range(first, count, PROCESSES), seconds, start, out)).start()
         waits = collections.defaultdict(list)

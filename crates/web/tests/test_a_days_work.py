@@ -17,7 +17,7 @@ import pytest
 from harness import PATIENCE_S, eventually
 from selenium.webdriver import Keys
 
-from lab import Lab, demo_provider, free_port
+from lab import Client, Lab, demo_provider, free_port
 
 PASSWORD = "coral reef"
 
@@ -174,6 +174,20 @@ def test_a_days_work(cluster, browser, lab, tmp_path):
     browser.press("Activity")
     browser.shows("The latest 100 changes")
     assert re.match(r"\s*2027/films/shark.bin\s+Deleted\s+bo@ocean", browser.text("tbody tr"))
+
+    browser.press("Files")
+    browser.press("2027")
+    browser.press("dive 0")
+    browser.press("Share")
+    browser.press("Make the link")
+    link = browser.find("#address").text
+    stranger = Client(lab)
+    assert stranger.ask(link + "caf%C3%A9-7.csv").body == b"7" * 500
+    browser.press("See all links")
+    browser.find("#links button").click()
+    browser.answer(True)
+    eventually("the link to go", lambda: "Owner" in browser.text("table") and not browser.text("#links"))
+    assert stranger.ask(link + "caf%C3%A9-7.csv").status == 404
 
     laptop = cluster.environment | {"KEEL_HOME": str(tmp_path / "laptop"), "SSL_CERT_FILE": str(lab.trusted)}
     with subprocess.Popen(

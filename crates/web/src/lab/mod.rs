@@ -20,10 +20,11 @@ use axum::routing::{get, post};
 use keel::Error;
 use keel_http::{cannot_serve, new_secret};
 use keel_proof::{Hash, Verifier};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tower::ServiceExt;
 
 use crate::account::{Host, Terms};
+use crate::bounds::Queues;
 use crate::credentials::cookies_named;
 use crate::failure::{Failure, Result};
 use crate::pages;
@@ -35,10 +36,6 @@ pub use settings::{LabSettings, ProviderSettings};
 /// A device's invitation holds the cluster's directory.
 const INVITATION_BYTES: usize = 2 << 20;
 
-/// Each address that asks the site to exchange a code with the provider falls into one of this many queues.
-const QUEUES: usize = 32;
-const EXCHANGES_OF_A_QUEUE: usize = 4;
-
 pub struct Lab {
     host: Host,
     terms: Arc<Terms>,
@@ -47,7 +44,8 @@ pub struct Lab {
     sessions: Sessions,
     /// From this and a browser's cookie come the secrets of its attempt to sign in, so a stranger costs no memory.
     secret: String,
-    exchanges: [Semaphore; QUEUES],
+    /// For exchanging a code with the provider, which anyone can ask for.
+    exchanges: Queues,
     has_visitors: Notify,
 }
 
@@ -74,7 +72,7 @@ impl Lab {
             terms,
             sessions: Sessions::default(),
             secret: new_secret(),
-            exchanges: std::array::from_fn(|_| Semaphore::new(EXCHANGES_OF_A_QUEUE)),
+            exchanges: Queues::default(),
             has_visitors: Notify::new(),
         })
     }

@@ -1,6 +1,5 @@
 //! The steps of signing in: to the provider, back from it, and for a newcomer the choice of how to join.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::extract::{FromRequest, Query, Request, State};
@@ -15,7 +14,7 @@ use serde::Deserialize;
 use super::members::Way;
 use super::provider::{Attempt, Visitor};
 use super::sessions::Signed;
-use super::{Cookie, Lab, QUEUES};
+use super::{Cookie, Lab};
 use crate::credentials::is_same;
 use crate::failure::{Failure, Result};
 use crate::pages;
@@ -52,15 +51,6 @@ impl Lab {
         Attempt { state, nonce, verifier }
     }
 
-    /// One IPv6 network has any number of addresses.
-    fn queue_of(&self, address: IpAddr) -> usize {
-        let network = match address.to_canonical() {
-            IpAddr::V4(address) => u128::from(address.to_bits()),
-            IpAddr::V6(address) => address.to_bits() >> 80,
-        };
-        usize::from(self.derive("queue", &network.to_string()).0[0]) % QUEUES
-    }
-
     fn newcomer(&self, headers: &HeaderMap) -> Option<Visitor> {
         if let Some(Signed::Newcomer(visitor)) = self.signed(headers) { Some(visitor) } else { None }
     }
@@ -95,7 +85,7 @@ pub async fn begin(
 /// Only the browser that began an attempt can finish it, so nobody can sign another in as himself.
 pub async fn finish(
     State(lab): State<Arc<Lab>>,
-    Extension(Peer(peer)): Extension<Peer>,
+    Extension(peer): Extension<Peer>,
     Query(returned): Query<Returned>,
     headers: HeaderMap,
 ) -> Result<Response> {
@@ -105,7 +95,7 @@ pub async fn finish(
         let why = "that sign-in was cancelled, or was not the last one begun in this browser; start again";
         return Err(Failure::new(StatusCode::FORBIDDEN, why));
     };
-    let turn = lab.exchanges[lab.queue_of(peer)].acquire().await;
+    let turn = lab.exchanges.turn_of(peer).await;
     let visitor = lab.provider.visitor(lab.attempt(cookie), code).await?;
     drop(turn);
     let next = cookie.split_once('.').and_then(|(_, next)| hex::decode(next).ok()).unwrap_or_default();

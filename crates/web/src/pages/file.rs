@@ -11,6 +11,7 @@ use serde::Deserialize;
 use super::frame::{Tab, project_page};
 use super::parts::image_type;
 use super::parts::{Icon, People, icon, name_of, signers, time};
+use super::sharing::share_button;
 use crate::account::Target;
 use crate::failure::Result;
 use crate::links::with;
@@ -70,6 +71,7 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
                                 (size(bytes))
                             }
                         }
+                        @if right == Some(Right::Own) && version.number == latest { (share_button(&target)) }
                         @if may_write && version.number == latest {
                             a.button href=(links.rename(path)) { (icon(Icon::Move)) "Rename or move" }
                             form

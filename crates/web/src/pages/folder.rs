@@ -1,6 +1,7 @@
 //! One page of a folder's listing, and the means to add to the folder.
 
 use axum::extract::Query;
+use axum::http::StatusCode;
 use keel::{Attributes, Kind, Scan, Shown, Version};
 use keel_admin::words::size;
 use keel_proof::{Listed, Right};
@@ -10,6 +11,7 @@ use super::frame::{Tab, project_page};
 use super::parts::image_type;
 use super::parts::{Icon, People, icon, name, saved_by, time, verified};
 use super::private::accept_form;
+use super::sharing::{for_a_guest, share_button};
 use super::window::{ROWS_IN_SIGHT, View};
 use crate::account::Target;
 use crate::failure::Result;
@@ -18,11 +20,21 @@ use crate::retention::Retention;
 
 pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> {
     let target = target.into_folder();
+    match listing(&target, &view).await {
+        Err(denied) if denied.status == StatusCode::FORBIDDEN => {
+            let grants = target.project.own_grants().await.unwrap_or_default();
+            if grants.is_empty() { Err(denied) } else { Ok(for_a_guest(&target, &grants)) }
+        }
+        page => page,
+    }
+}
+
+async fn listing(target: &Target, view: &View) -> Result<Markup> {
     let links = target.links();
     let path = target.path();
     let scan = if view.is_a_search() { Scan::Below } else { Scan::Level };
     let ((mut window, turn), right, retention) =
-        tokio::try_join!(view.read(&target, scan, |_| {}), target.right(), Retention::of(&target))?;
+        tokio::try_join!(view.read(target, scan, |_| {}), target.right(), Retention::of(target))?;
     let exists = path.is_empty() || !window.items.is_empty() || !view.has_all(&window) || view.is_a_search();
     if !exists {
         target.project.require_no_link_above(path).await?;
@@ -45,7 +57,7 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
         }
     }
     let people = People::of(target.keel(), files.iter().map(|(_, version)| version.author).collect()).await;
-    let must_accept = right >= Some(Right::Write) && is_unaccepted(&target).await?;
+    let must_accept = right >= Some(Right::Write) && is_unaccepted(target).await?;
     let may_write = right >= Some(Right::Write) && !must_accept;
     // ⚠ This stays outside the live part, since a refresh shows nothing of subfolders or of other pages.
     let shown = if may_write { Some(target.project.shown(path, &window).await) } else { None };
@@ -53,9 +65,13 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
     let main = html! {
         @if must_accept { (accept_form(&target.account, target.project.name())) }
         div.tools {
-            @if may_write { (adding_buttons()) }
-            @if exists { (folder_buttons(&target, shown.as_ref())) }
-            (view.search_form(&target))
+            @if may_write {
+                (adding_buttons())
+                button popovertarget="new-folder" { (icon(Icon::Plus)) "New folder" }
+            }
+            @if exists && right == Some(Right::Own) { (share_button(target)) }
+            @if exists { (folder_buttons(target, shown.as_ref())) }
+            (view.search_form(target))
         }
         @if view.is_a_search() && !path.is_empty() {
             p.notice {
@@ -63,7 +79,7 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
                 a href=(with(&links.folder(""), "name", &view.name)) { "Search the whole project" }
             }
         }
-        @if let Some(shown) = &shown { (tools(&target, &retention, shown)) }
+        @if let Some(shown) = &shown { (tools(target, &retention, shown)) }
         div #listing data-live {
             @if !exists {
                 p.card.empty {
@@ -77,13 +93,13 @@ pub async fn folder(target: Target, Query(view): Query<View>) -> Result<Markup> 
                 }
             } @else {
                 (pager)
-                @if !window.items.is_empty() { (table(&target, &folders, &files, &people)) }
+                @if !window.items.is_empty() { (table(target, &folders, &files, &people)) }
                 @if window.items.len() > ROWS_IN_SIGHT { (pager) }
             }
             (verified(target.keel(), "This listing", &window.evidence.certificate))
         }
     };
-    Ok(project_page(&target, Tab::Files, main))
+    Ok(project_page(target, Tab::Files, main))
 }
 
 async fn is_unaccepted(target: &Target) -> Result<bool> {
@@ -140,11 +156,10 @@ fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: 
     }
 }
 
-fn adding_buttons() -> Markup {
+pub fn adding_buttons() -> Markup {
     html! {
         button.primary data-opens="pick-files" { (icon(Icon::Upload)) "Upload files" }
         button data-opens="pick-folder" { (icon(Icon::Folder)) "Upload a folder" }
-        button popovertarget="new-folder" { (icon(Icon::Plus)) "New folder" }
         input #pick-files type="file" multiple hidden;
         input #pick-folder type="file" webkitdirectory hidden;
     }
@@ -164,7 +179,7 @@ fn folder_buttons(target: &Target, shown: Option<&Shown>) -> Markup {
     }
 }
 
-/// What the buttons open. The script drives `#uploads`, and copies `#upload-row` for each file.
+/// What the buttons open.
 fn tools(target: &Target, retention: &Retention, shown: &Shown) -> Markup {
     let (links, folder) = (target.links(), target.path());
     html! {
@@ -174,18 +189,27 @@ fn tools(target: &Target, retention: &Retention, shown: &Shown) -> Markup {
             input #folder-name name="name" required autofocus pattern=r"[^\/]+";
             button.primary { "Create" }
         }
+        (upload_panel(&links.upload_into(folder), &links.upload_many_into(folder), Some((target, retention, shown))))
+    }
+}
+
+/// The script drives `#uploads`, and copies `#upload-row` for each file. It sends a large file to the address `one`, and
+/// small ones to `many`. Unless the user has been shown the folder, it replaces nothing.
+pub fn upload_panel(one: &str, many: &str, seen: Option<(&Target, &Retention, &Shown)>) -> Markup {
+    let target = seen.map(|(target, ..)| target);
+    html! {
         section
             #uploads
             .card
             hidden
             aria-label="Uploads"
-            data-folder=(hex::encode(folder))
-            data-content=(links.upload_into(folder))
-            data-files=(links.upload_many_into(folder))
-            data-latest=(links.latest_in(folder))
-            data-author=(links.author_in(folder))
-            data-shown=(shown)
-            data-retention=(retention.in_words())
+            data-content=(one)
+            data-files=(many)
+            data-folder=[target.map(|it| hex::encode(it.path()))]
+            data-latest=[target.map(|it| it.links().latest_in(it.path()))]
+            data-author=[target.map(|it| it.links().author_in(it.path()))]
+            data-retention=[seen.map(|(_, retention, _)| retention.in_words())]
+            data-shown=[seen.map(|(.., shown)| shown)]
         {
             p role="status" {}
             div #picked.faint hidden {

@@ -13,7 +13,9 @@ mod people;
 mod private;
 mod projects;
 mod questions;
+mod sharing;
 mod snapshots;
+mod visit;
 mod window;
 
 pub use activity::activity;
@@ -29,4 +31,7 @@ pub use people::{form_word, lower_right, people, people_after_a_slip};
 pub use private::{accept_again, added_keys};
 pub use projects::projects;
 pub use questions::{delete_folder, rename, restore_folder};
+pub use sharing::{new_link, sharing};
 pub use snapshots::snapshots;
+pub use visit::LinkPage;
+pub use window::path_of;

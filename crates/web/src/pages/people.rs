@@ -9,6 +9,7 @@ use serde::Deserialize;
 
 use super::frame::{Tab, project_page};
 use super::parts::{self, Icon, People, icon, person};
+use super::sharing::{describe, links_table};
 use crate::account::Target;
 use crate::failure::Result;
 
@@ -40,7 +41,7 @@ pub async fn people_after_a_slip(
 }
 
 /// The question that comes before a right is lowered.
-pub async fn lower_right(target: &Target, grant: &Grant) -> Markup {
+pub async fn lower_right(target: &Target, grant: &Grant, days: u16) -> Markup {
     let people = People::of(target.keel(), vec![grant.key]).await;
     let [had, right] = [grant.had(), grant.right].map(|right| right.map_or("None", parts::right));
     let main = html! {
@@ -52,6 +53,7 @@ pub async fn lower_right(target: &Target, grant: &Grant) -> Markup {
             input type="hidden" name="who" value=(grant.key);
             input type="hidden" name="right" value=(form_word(grant.right));
             input type="hidden" name="had" value=(form_word(grant.had()));
+            input type="hidden" name="days" value=(days);
             div.tools {
                 button.primary { "Lower the access" }
                 a.button href=(target.links().people()) { "Keep it" }
@@ -69,9 +71,12 @@ pub fn form_word(right: Option<Right>) -> String {
 async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>>) -> Result<Markup> {
     let project = &target.project;
     let action = target.links().share();
-    let (members, right, takeovers) =
+    let (mut members, right, takeovers) =
         tokio::try_join!(project.members().err_into(), target.right(), project.takeovers().err_into())?;
     let is_owner = right == Some(Right::Own);
+    let links = if is_owner && !project.is_private() { project.share_links().await? } else { Vec::new() };
+    // Only an owner is shown the links.
+    members.retain(|member| member.grants.iter().all(|grant| grant.link.is_none()));
     let is_private = project.is_private();
     let recovery_keys = members.iter().filter(|member| member.role == Some(Role::Recovery)).count();
     let fingerprint =
@@ -131,12 +136,7 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
                         }
                         td {
                             span.tag { (label(member)) }
-                            @for grant in &member.grants {
-                                div.faint {
-                                    @if grant.right == Right::Add { "May add files to " (parts::name(&format!("/{}", grant.folder))) }
-                                    @if let Some(until) = grant.until { " until " (parts::time(until)) }
-                                }
-                            }
+                            @for grant in &member.grants { (grant_line(target, member, grant, is_owner)) }
                             @if let Some(right) = by_group.get(&member.who.key) {
                                 div.warn { "And a " (parts::right(*right)) ", as a member of a group." }
                             }
@@ -174,8 +174,21 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
                 }
             }
         }
+        (links_table(target, &links))
     };
     Ok(project_page(target, Tab::People, main))
+}
+
+fn grant_line(target: &Target, member: &Access, grant: &keel_proof::grant::Grant, is_owner: bool) -> Markup {
+    html! {
+        form.faint method="post" action=(target.links().share_folder(&grant.folder)) {
+            (describe(grant))
+            @if is_owner && !grant.folder.is_empty() {
+                input type="hidden" name="who" value=(member.who.key);
+                " " button.plain name="right" value="none" aria-label={ "End the access to " (printable(&grant.folder)) } { "End" }
+            }
+        }
+    }
 }
 
 fn label(member: &Access) -> &'static str {

@@ -45,12 +45,14 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
 
 /// Nothing here is trusted: the link names its cluster by a hash.
 async fn find_cluster(args: &Args) -> Result<(Directory, SiteId)> {
-    let file: DirectoryFile = match &args.cluster {
-        Some(path) => files::read(path)?,
-        None => {
-            let own = Profile::open(Profile::usual_place()?).context("name the cluster with --cluster")?;
-            return Ok((own.directory().clone(), own.site()));
-        }
+    let own = Profile::usual_place().and_then(Profile::open);
+    let file: DirectoryFile = match (&args.cluster, own, ShareLink::site_in(args.link.trim())) {
+        (Some(path), ..) => files::read(path)?,
+        (None, Ok(own), _) => return Ok((own.directory().clone(), own.site())),
+        (None, Err(_), Some(site)) => keel_web::cluster_at(site)
+            .await
+            .context("cannot ask the link's site; name the cluster with --cluster")?,
+        (None, Err(_), None) => return usage("the link names no site; name the cluster with --cluster"),
     };
     let directory = file.open().context("the cluster's file is damaged")?;
     let first = *directory.sites.keys().next().context("the cluster has no site")?;

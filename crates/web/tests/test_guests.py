@@ -1,0 +1,123 @@
+"""Links and shared folders, in a browser and with curl."""
+
+import io
+import json
+import subprocess
+import zipfile
+
+import pytest
+from selenium.webdriver import Keys
+
+from test_mishaps import listed, names, visit
+
+
+def curl(*words, stdin=None):
+    """Returns the status and the body."""
+    command = ["curl", "--silent", "--noproxy", "*", "--path-as-is", "--write-out", "%{http_code}", *words]
+    said = subprocess.run(command, input=stdin, capture_output=True).stdout
+    return int(said[-3:]), said[:-3]
+
+
+@pytest.fixture
+def link(cluster, project):
+    for path in ["open/a b.txt", "open/sub/c.html", "open/gone", "opener", "secret/d"]:
+        cluster.save(f"{project}/{path}", path.encode())
+    cluster.keel("rm", f"keel://{project}/open/gone")
+
+    def make(path, *options):
+        site = ["--web", cluster.environment["KEEL_LAB_URL"]]
+        return json.loads(cluster.keel("link", "create", "--json", f"keel://{project}/{path}", *site, *options))["url"]
+
+    return make
+
+
+def test_a_link_reads_its_folder_and_nothing_else_until_it_is_withdrawn(cluster, browser, project, link, tmp_path):
+    url = link("open/")
+    assert [curl(url), curl(url + "sub/"), curl(url + "a%20b.txt")] == [(200, b"a b.txt\nsub/\n"), (200, b"c.html\n"), (200, b"open/a b.txt")]
+    for outside in ["../opener", "%2e%2e/secret/d", "?name=../secret/", "gone", "/secret/d", "../?zip"]:
+        assert curl(url + outside)[0] == 404, outside
+    assert zipfile.ZipFile(io.BytesIO(curl(url + "?zip")[1])).namelist() == ["open/a b.txt", "open/sub/c.html"]
+    assert [curl("-T", "-", url + "new", stdin=b"x")[0], curl("-X", "DELETE", url + "a%20b.txt")[0]] == [403, 405]
+    head = curl("--head", url + "sub/c.html")[1]
+    assert all(it in head for it in [b"attachment", b"sandbox", b"no-referrer", b"content-length: 15"])
+
+    browser.get(url)
+    assert names(browser) == ["a b.txt", "sub"]
+    browser.press("sub")
+    assert browser.download(lambda: browser.press("c.html")).read_bytes() == b"open/sub/c.html"
+    nowhere = {"KEEL_HOME": str(tmp_path / "none")}
+    cluster.keel("link", "open", url, tmp_path / "holder", **nowhere)
+    assert cluster.keel("cat", f"keel://{project}/open/a b.txt", KEEL_HOME=str(tmp_path / "holder")) == b"open/a b.txt"
+
+    assert curl(url[:-2] + ("0/" if url[-2] != "0" else "1/"))[0] == 404
+    cluster.keel("link", "rm", project, url)
+    assert curl(url + "a%20b.txt")[0] == 404
+
+
+def test_a_link_to_a_file_gives_that_file_alone(browser, link):
+    url = link("opener")
+    assert [curl(url), curl(url + "opener")] == [(200, b"opener")] * 2
+    assert [curl(url + rest)[0] for rest in ["x", "/", "../open/"]] == [404] * 3
+    browser.get(url)
+    assert browser.download(browser.find("#download").click).read_bytes() == b"opener"
+
+
+def test_a_drop_box_takes_new_files_up_to_its_limit_and_shows_none(cluster, browser, project, link, tmp_path):
+    url = link("open/", "--right", "add", "--limit", "1MB")
+    for name, size in [("small", 10), ("large", 300_000), ("huge", 2_000_000), ("a b.txt", 1), ("curled", 5)]:
+        (tmp_path / name).write_bytes(b"x" * size)
+    assert [curl("-T", tmp_path / name, url)[0] for name in ["curled", "curled", "huge"]] == [200, 409, 413]
+    assert curl("-T", "-", url + "endless", stdin=b"x" * 2_000_000)[0] == 413
+    assert [curl(url + rest)[0] for rest in ["curled", "sub/"]] == [403, 403] and b"curled" not in curl(url + "?zip")[1]
+    browser.get(url)
+    browser.shows("There is room for")
+    browser.find("#pick-files").send_keys("\n".join(str(tmp_path / name) for name in ["small", "large", "a b.txt"]))
+    browser.shows("Saved 2 of 3. The 1 not saved")
+    browser.shows("that name is taken")
+    assert {"open/small", "open/large", "open/curled"} <= set(listed(cluster, project))
+    assert cluster.keel("cat", f"keel://{project}/open/a b.txt") == b"open/a b.txt"
+
+
+@pytest.mark.usefixtures("link")
+def test_a_guest_works_in_the_folder_that_was_shared_with_her(cluster, browser, project, tmp_path):
+    hal = cluster.enrol("hal", tmp_path)
+    for folder, right in [("open/", "Write"), ("secret/", "Add")]:
+        visit(browser, project, f"?path={folder}")
+        browser.press("Share")
+        browser.find("#right").send_keys(right)
+        browser.find("#days").send_keys("a week")
+        browser.find("#who").send_keys("hal", Keys.ENTER)
+        browser.shows(f"/{folder} until", "table")
+    owners_page = browser.current_url
+
+    browser.get(cluster.web(KEEL_HOME=str(hal)))
+    browser.shows("Contributor", f"a[href*={project}]")
+    browser.find(f"a[href*={project}]").click()
+    browser.shows("Shared with you")
+    assert "opener" not in browser.text()
+    browser.press("secret")
+    browser.shows("cannot see any")
+    (tmp_path / "new").write_text("x")
+    browser.find("#pick-files").send_keys(str(tmp_path / "new"))
+    browser.shows("Saved 1 of 1")
+    browser.press("open")
+    browser.shows("a b.txt")
+    browser.find("#pick-files").send_keys(str(tmp_path / "new"))
+    browser.press("new")
+    browser.press("Rename or move")
+    browser.find("#name").send_keys(Keys.END, "er", Keys.ENTER)
+    browser.shows("open/newer", "h1")
+    browser.press("Activity")
+    browser.shows("gone")
+    browser.press("Deleted")
+    browser.shows("2 deleted files")
+    visit(browser, project, "/file?path=opener")
+    browser.shows("Not allowed")
+    guests_page = browser.current_url
+    assert {"open/newer", "secret/new"} <= set(listed(cluster, project))
+
+    browser.get(owners_page)
+    browser.press("End the access to open/")
+    browser.shows("/secret/", "table")
+    browser.get(guests_page.replace("opener", "open/newer"))
+    browser.shows("Not allowed")
