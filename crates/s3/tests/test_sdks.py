@@ -13,7 +13,7 @@ SCRIPTS = Path(__file__).parent / "sdks"
 
 @pytest.mark.parametrize("script", ["copy.cjs", "crt_copy.py"])
 def test_an_sdk_copies_files_of_every_size_up_and_down(user, bucket, tmp_path, script):
-    installed = Path(os.environ["KEEL_SDK_TOOLS"])
+    installed = Path(os.environ["SDK_TOOLS"])
     program = "node" if script.endswith(".cjs") else installed / "bin/python"
     settings = {"NODE_PATH": str(installed / "node_modules"), "AWS_EC2_METADATA_DISABLED": "true"}
     up, down = tools.write_tree(tmp_path / "up"), tmp_path / "down"

@@ -18,7 +18,7 @@ pub fn test(name: &str, arguments: &[String]) -> Result<()> {
 
 /// The same for S3, whose tests also run two SDKs.
 pub fn test_s3(arguments: &[String]) -> Result<()> {
-    run(pytest("s3", "crates/s3/tests")?.env("KEEL_SDK_TOOLS", install_sdks()?).args(arguments))
+    run(pytest("s3", "crates/s3/tests")?.env("SDK_TOOLS", install_sdks()?).args(arguments))
 }
 
 /// Returns the folder that has both.

@@ -153,6 +153,8 @@ fn with_a_needed_leaver() -> Installation {
     fails(&mut cluster.admin(&["remove", "a-1"]), 1, "still needs the copy on a-1");
 
     // The leaver is back, and cannot give the file either. But it answers, so its disk is not gone.
+    // One member is away and has not denied the bytes, so they do not count as lost (rule M7).
+    cluster.stop("d-1", Signal::KILL);
     fs::remove_dir_all(cluster.path("a-1/data")).unwrap();
     cluster.start("a-1");
     eventually("the leaver answers", || {
@@ -175,6 +177,15 @@ fn a_drained_server_is_not_let_go_while_a_ring_needs_its_copy() {
     let mut cluster = with_a_needed_leaver();
     cluster.stop("a-1", Signal::KILL);
     assert!(!succeeds(&mut cluster.order(&["remove", "a-1", "--lost"])).contains("wipe"));
+}
+
+#[test]
+fn m7_a_leaver_goes_once_everyone_has_denied_the_bytes_but_its_disk_is_not_to_be_wiped() {
+    let mut cluster = with_a_needed_leaver();
+    cluster.start("d-1");
+    succeeds(&mut cluster.order(&["drain", "a-1"]));
+    let said = succeeds(&mut cluster.order(&["remove", "a-1"]));
+    assert!(said.contains("Removed") && !said.contains("wipe their disks"), "{said}");
 }
 
 /// If each idle connection kept its place for its whole life, the request would wait for ten minutes.
