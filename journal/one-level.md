@@ -50,7 +50,7 @@ A real process takes it from a variable that only a build with debug assertions 
 The price: **the "old" build can decode the new message and operation.** The simulator makes up for that, and fails if an honest server sends either to an old one.
 Tails, added fields, the record and the refusal are truly unknown to every reader. From the next release on, the real earlier program should be used too.
 
-@FIGURES@
+Its runs are yet to be counted.
 
 ## Taking turns
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::TryFutureExt;
 use keel_client::{Attributes, Certified, Error as Cause, Kind, Pick, Recency, Staged, User};
-use keel_proof::{Certificate, Condition, Key, Metadata, Outcome, VersionNumber};
+use keel_proof::{Certificate, Condition, Key, Metadata, Outcome, Refusal, VersionNumber};
 
 use crate::Result;
 use crate::error::About;
@@ -48,11 +48,17 @@ pub async fn save_staged<Sent: Future<Output = Answer>>(
     key: &Key,
     size: u64,
     labels: Metadata,
-    condition: Condition,
+    mut condition: Condition,
     send: impl Fn(Condition, Metadata) -> Sent,
 ) -> Result<Option<Saved>> {
     let wanted = Attributes::of_labels(&key.path, size, &labels);
-    let outcome = keeping_mode(user, key, labels, condition, send).await?;
+    let mut outcome = keeping_mode(user, key, labels.clone(), condition, &send).await?;
+    // Whoever may only add cannot replace another's folder, but may still fill it.
+    let is_denied = outcome.value == Outcome::Refused(Refusal::Denied);
+    if is_denied && wanted.kind == Kind::Folder && condition != Condition::Absent {
+        condition = Condition::Absent;
+        outcome = send(condition, labels).await?;
+    }
     // That is a real conflict only if this save was to change the folder's permissions.
     if wanted.kind == Kind::Folder
         && matches!(outcome.value, Outcome::Conflict { live: true, .. })

@@ -100,10 +100,10 @@ fn w28_w29_a_guest_and_a_link_reach_one_folder_and_nothing_else() {
          keel cp mid longer keel://demo/m/; keel cp keel://demo/m/large keel://demo/m/copy
          keel mv keel://demo/m/a keel://demo/m/b; keel rm keel://demo/m/out; keel log keel://demo/m/a
          keel sync keel://demo/m/ mine; echo new > mine/sub/new; keel sync mine keel://demo/m/
-         keel verify -r keel://demo/m/; keel du keel://demo/m/; keel stat keel://demo/m/sub
+         keel verify -r keel://demo/m/; keel du keel://demo/m/; keel stat keel://demo/m/sub/z
          keel rm -r --yes keel://demo/m/sub; keel restore -r --yes keel://demo/m/sub
          keel publish mine/sub keel://demo/m/release
-         keel certificate export keel://demo/m/b --out b.keel; keel certificate check b.keel",
+         keel certificate export keel://demo/m/b b.keel; keel certificate check b.keel",
     );
     assert!(
         guest.read("mine/copy") == owner.read("t/m/large")

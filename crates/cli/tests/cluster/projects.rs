@@ -68,9 +68,9 @@ impl<'a> Shell<'a> {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let mut options = keel::Options::default();
             options.profile = Some(self.profile.folder().into());
-            let top = path.split('/').next().unwrap();
-            let keel =
-                keel::Keel::open_with(options).await.unwrap().keeping_pairs(&[top.into(), format!("{top}/")]);
+            let names = path.match_indices('/').map(|(slash, _)| &path[..slash]).chain([path]);
+            let pairs = Vec::from_iter(names.flat_map(|name| [name.into(), format!("{name}/")]));
+            let keel = keel::Keel::open_with(options).await.unwrap().keeping_pairs(&pairs);
             let project = keel.project("demo").await.unwrap();
             project.write(path, text.to_owned(), keel::Condition::Always).await.unwrap();
         });
