@@ -9,9 +9,10 @@ use std::time::Duration;
 use keel_machine::{Action, Context, Instant, Lease, Notice, Owner, Peer};
 use keel_proof::content::{CHUNK_BYTES, ChunkId};
 use keel_proof::limits::RING_MEMBERS;
-use keel_proof::{Blob, Hash, Invalid, ProjectId, RingId, ServerId, Time};
+use keel_proof::{Blob, Hash, Invalid, ProjectId, PublicKey, RingId, ServerId, Time};
 use keel_wire::chunks::{Relay, Transfer};
 
+use crate::drop_boxes::DropBoxes;
 use crate::fetch::{Fetched, Fetcher, transfer};
 use crate::local_chunks::LocalChunks;
 use crate::periods::{Periods, RECEIPT_LIFETIME};
@@ -40,6 +41,7 @@ pub struct Ctx {
     pub unstored: Unstored,
     pub unsaved: Unsaved,
     pub sent: Sent,
+    drop_boxes: DropBoxes,
     pub walked: WalkedIndexes,
     /// The uploads whose offers have each chunk fetched. The intake bounds these, and removes them.
     pub offered_by: BTreeMap<ChunkId, BTreeSet<Owner>>,
@@ -64,6 +66,7 @@ impl Ctx {
             unstored: Unstored::default(),
             unsaved: Unsaved::default(),
             sent: Sent::default(),
+            drop_boxes: DropBoxes::default(),
             walked: WalkedIndexes::default(),
             offered_by: BTreeMap::new(),
             handed_over: BTreeMap::new(),
@@ -93,6 +96,19 @@ impl Ctx {
     /// Whether the project's quota lets this writer upload more (rule X4).
     pub fn admits(&mut self, now: Instant, ring: RingId, project: ProjectId, owner: Option<Owner>) -> bool {
         self.unsaved.admits(now, ring, project, owner, &self.seats)
+    }
+
+    /// Counts a guest's chunk against her drop box, if she has one.
+    pub fn fits_drop_box(
+        &mut self,
+        now: Instant,
+        ring: RingId,
+        guest: PublicKey,
+        chunk: ChunkId,
+        size: u64,
+    ) -> bool {
+        let Some(drop_box) = self.seats.drop_box(guest, ring, chunk.project) else { return true };
+        self.sent.has(&guest, chunk) || self.drop_boxes.take(now, self.lease, &drop_box, size)
     }
 
     /// Goes on counting unsaved uploads. Returns the ring that should collect, if some were abandoned.

@@ -532,6 +532,9 @@ fn put(
     require_room(now, upload, ctx)?;
     let chunk = upload.chunk(Hash::of_bytes(&bytes));
     if upload.guest(ctx).is_some() {
+        if !ctx.fits_drop_box(now, ring, upload.user, chunk, bytes.len() as u64) {
+            return Err(Declined::OverQuota);
+        }
         upload.note_sent(chunk, ctx, out);
     }
     ctx.push(ring, chunk, &bytes, relays, out);

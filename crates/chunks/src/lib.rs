@@ -29,6 +29,7 @@ mod backfill;
 mod by_size;
 mod challenge;
 mod ctx;
+mod drop_boxes;
 mod errands;
 mod fetch;
 mod gather;

@@ -12,6 +12,8 @@ use keel_proof::{Time, Verifier};
 use keel_wire::chunks::{Errand, Uploader};
 use keel_wire::reply::Declined;
 
+use crate::drop_boxes::DropBox;
+
 pub struct Seats {
     pub me: ServerId,
     pub directory: Arc<Directory>,
@@ -239,6 +241,12 @@ impl Seats {
     pub fn if_guest(&self, user: PublicKey, ring: RingId, project: ProjectId) -> Option<PublicKey> {
         let right = self.get(ring).map(|snapshot| snapshot.state.right(project, &user));
         if matches!(right, Some(Ok(Some(_)))) { None } else { Some(user) }
+    }
+
+    /// `None` unless only a drop box lets this key save.
+    pub fn drop_box(&self, key: PublicKey, ring: RingId, project: ProjectId) -> Option<DropBox> {
+        let room = self.get(ring)?.state.guest(project, key).ok()??.room()?;
+        Some(DropBox { project, key, room })
     }
 
     fn may_write(

@@ -9,15 +9,12 @@ use std::fmt;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::mode::{LINK_BITS, MODE, mode_of_kind};
 use keel_proof::{Metadata, Time, Version};
 
-/// `st_mode`, with the bits for the kind. It is written in octal with a leading zero, which both rclone and s3fs-fuse
-/// read. It is also read without the zero, and in decimal, as s3fs-fuse writes it. The bits for the kind tell which.
-const MODE: &str = "x-amz-meta-mode";
 /// Seconds since 1970, as a decimal fraction.
 const MODIFIED: &str = "x-amz-meta-mtime";
 
-const KIND_BITS: u32 = 0o170_000;
 const NANOS_A_SECOND: i128 = 1_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,7 +51,7 @@ impl Kind {
     fn bits(self) -> u32 {
         match self {
             Self::File => 0o100_000,
-            Self::Link => 0o120_000,
+            Self::Link => LINK_BITS,
             Self::Folder => 0o040_000,
         }
     }
@@ -86,11 +83,7 @@ impl Attributes {
 
     pub fn of_labels(path: &str, size: u64, metadata: &Metadata) -> Self {
         let text = |label| str::from_utf8(metadata.get(label)?).ok();
-        let octal = text(MODE).and_then(|text| u32::from_str_radix(text, 8).ok());
-        let decimal =
-            text(MODE).filter(|text| !text.starts_with('0')).and_then(|text| text.parse::<u16>().ok());
-        let modes = [octal, decimal.map(u32::from)];
-        let mode_of = |kind: Kind| modes.into_iter().flatten().find(|mode| mode & KIND_BITS == kind.bits());
+        let mode_of = |kind: Kind| mode_of_kind(metadata, kind.bits());
         let kind = if path.ends_with('/') && size == 0 {
             Kind::Folder
         } else if size > 0 && mode_of(Kind::Link).is_some() {

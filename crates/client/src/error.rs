@@ -275,6 +275,7 @@ impl Error {
                 | Refusal::Unconfirmed
                 | Refusal::Quota
                 | Refusal::LinkFull
+                | Refusal::LeadsOut
                 | Refusal::Later(_)
                 | Refusal::TooManyVersions,
             ) => Class::Denied,

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use keel_proof::bundle::{Bundled, bundle_id, is_bundle};
+use keel_proof::grant::LEAST_DROPPED_BYTES;
 use keel_proof::limits::OPEN_PUBLICATIONS;
 use keel_proof::overlap::Overlap;
 use keel_proof::provided::Names;
@@ -42,6 +43,10 @@ impl Execution {
         staged.request = holding_shared_bytes(overlap);
         let before = self.ledger(project)?;
         let mut ledger = self.count_staged(&mut bundle, key, &staged)?;
+        self.require_room_in_link(
+            request,
+            bundle.bytes.max(u64::from(bundle.changes) * LEAST_DROPPED_BYTES),
+        )?;
         if let Err(Stop::Refused(_)) = self.require_room(project, &before, &ledger) {
             let now = self.steady_time();
             let gives_way = |it: &&Publication| {

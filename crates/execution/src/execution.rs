@@ -282,8 +282,9 @@ impl Execution {
             Op::Save { condition, content, metadata } => {
                 self.authorize_write(request)?;
                 let outcome = self.write(id, request, Write::save(*condition, *content, metadata))?;
-                if outcome.is_applied() && self.follows(Ruleset::FOURTH) {
-                    self.charge_link(request)?;
+                // A bundle is counted when it is published.
+                if outcome.is_applied() && self.follows(Ruleset::FOURTH) && request.bundled().is_none() {
+                    self.charge_link(request, crate::guests::dropped_bytes(Some(*content)))?;
                 }
                 return Ok(outcome);
             }

@@ -62,7 +62,8 @@ impl Execution {
             holding.lasting = None;
         }
         if let Some(right) = right.filter(|_| until.is_none_or(|until| until > self.time)) {
-            holding.grants.push(Grant { folder, right, until, by: self.member_behind(request)?, at, link });
+            let by = if link.is_some() { request.author } else { self.member_behind(request)? };
+            holding.grants.push(Grant { folder, right, until, by, at, link });
         }
         require(holding.grants.len() <= MOST_GRANTS, Refusal::Quota)?;
         self.assign(project, BTreeMap::from([(who, holding)]))?;

@@ -3,9 +3,11 @@
 
 use keel_proof::bundle::is_bundle;
 use keel_proof::call::Action;
-use keel_proof::grant::{Grant, LEAST_DROPPED_BYTES, OWN_FOR};
+use keel_proof::content::Content;
+use keel_proof::grant::{Grant, LEAST_DROPPED_BYTES, OWN_FOR, room_of};
+use keel_proof::mode::{LINK_BITS, mode_of_kind};
 use keel_proof::provided::{Guard, Names};
-use keel_proof::{Attested, Condition, Op, Refusal, Request, Right};
+use keel_proof::{Attested, Condition, Key, Metadata, Op, Refusal, Request, Right};
 
 use crate::execution::{Execution, Step, require};
 use crate::files::{holds, is_live};
@@ -55,10 +57,27 @@ impl Execution {
                 to_save.any(|grant| grant.covers(name) || name.ends_with('/') && grant.is_below(name))
             }
             (Right::Write, _) => {
-                self.is_a_change(request, &grants)? || self.is_an_addition(request, &grants)?
+                let is_granted =
+                    self.is_a_change(request, &grants)? || self.is_an_addition(request, &grants)?;
+                require(!is_granted || !self.could_lead_out(request)?, Refusal::LeadsOut)?;
+                is_granted
             }
             _ => false,
         })
+    }
+
+    /// ⚠ A member who read such a file, or joined its name to a folder's, could reach what the guest may not.
+    fn could_lead_out(&self, request: &Request) -> Step<bool> {
+        if let Op::Move(moves) = request.op.plain() {
+            for moved in moves {
+                let latest = self.state.latest(&Key::new(request.key.project, &moved.from))?;
+                if has_odd_part(&moved.to) || latest.is_some_and(|version| is_symbolic(&version.metadata)) {
+                    return Ok(true);
+                }
+            }
+        }
+        let is_odd = request.content().is_some() && has_odd_part(&request.key.path);
+        Ok(is_odd || request.metadata().is_some_and(is_symbolic))
     }
 
     /// Whether all that the request changes is in folders that she may write.
@@ -105,7 +124,8 @@ impl Execution {
         }
         // A file would hide another's folder of that name, and the reverse.
         self.require_a_tree(request)?;
-        require(grant.link.is_none_or(|link| dropped_bytes(request) <= link.bytes_left), Refusal::LinkFull)?;
+        let bytes = dropped_bytes(request.content());
+        require(grant.link.is_none_or(|link| bytes <= link.bytes_left), Refusal::LinkFull)?;
         Ok(true)
     }
 
@@ -122,8 +142,18 @@ impl Execution {
             && self.state.person_of(&latest.author)? == self.member_behind(request)?)
     }
 
-    /// Counts a save that has applied against its author's drop box, if she has one there.
-    pub(crate) fn charge_link(&mut self, request: &Request) -> Step {
+    /// Refuses so many bytes, if the request's author has a drop box with less room.
+    pub(crate) fn require_room_in_link(&self, request: &Request, bytes: u64) -> Step {
+        let project = request.key.project;
+        if self.state.right(project, &request.author)? >= Some(Right::Write) {
+            return Ok(());
+        }
+        let room = room_of(&self.state.grants_usable_by(project, &request.author)?);
+        require(room.is_none_or(|room| bytes <= room), Refusal::LinkFull)
+    }
+
+    /// Counts what has been saved against its author's drop box, if she has one there.
+    pub(crate) fn charge_link(&mut self, request: &Request, bytes: u64) -> Step {
         let project = request.key.project;
         if self.state.right(project, &request.author)? >= Some(Right::Write) {
             return Ok(());
@@ -132,11 +162,20 @@ impl Execution {
         let mut grants = self.state.grants_of(project, &holder)?;
         let mut covering = grants.iter_mut().filter(|grant| grant.covers(&request.key.path));
         let Some(link) = covering.find_map(|grant| grant.link.as_mut()) else { return Ok(()) };
-        link.bytes_left = link.bytes_left.saturating_sub(dropped_bytes(request));
+        link.bytes_left = link.bytes_left.saturating_sub(bytes);
         Ok(self.state.set_grants_of(project, holder, grants)?)
     }
 }
 
-fn dropped_bytes(request: &Request) -> u64 {
-    request.content().map_or(0, |content| content.size).max(LEAST_DROPPED_BYTES)
+/// What one file counts for in a drop box.
+pub(crate) fn dropped_bytes(content: Option<Content>) -> u64 {
+    content.map_or(0, |content| content.size).max(LEAST_DROPPED_BYTES)
+}
+
+fn is_symbolic(labels: &Metadata) -> bool {
+    mode_of_kind(labels, LINK_BITS).is_some()
+}
+
+fn has_odd_part(path: &str) -> bool {
+    path.split_terminator('/').any(|part| matches!(part, "" | "." | ".."))
 }

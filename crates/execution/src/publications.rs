@@ -18,6 +18,7 @@ use keel_proof::{
 
 use crate::bundles::overlap_of;
 use crate::execution::{Execution, Step, require};
+use crate::guests::dropped_bytes;
 
 /// How often a project with publications is looked at.
 const CHECK_PERIOD: Duration = Duration::from_secs(60);
@@ -121,6 +122,7 @@ impl Execution {
         };
         // Only a bundle's have those of this very batch among them.
         require(changes.len() == publication.changes as usize, Refusal::Outdated)?;
+        let dropped = changes.iter().map(|it| dropped_bytes(it.staged.content)).fold(0, u64::saturating_add);
         let (mut ledger, mut replacements) = (self.ledger(project)?, Vec::with_capacity(changes.len()));
         ledger.live_bytes = ledger.live_bytes.saturating_sub(publication.bytes);
         ledger.records.uncount(publication.counted_records);
@@ -133,8 +135,13 @@ impl Execution {
             (staged.request, staged.time, staged.born) = (id, self.time, self.born());
             replacements.push(self.plan_replacement(&mut ledger, key, latest.as_ref(), staged, overlap)?);
         }
-        // All but deletes of absent files count already. Nothing may be refused after this.
+        // All but deletes of absent files count already.
         self.require_room(project, &self.ledger(project)?, &ledger)?;
+        if is_bundle {
+            self.require_room_in_link(request, dropped)?;
+            self.charge_link(request, dropped)?;
+        }
+        // Nothing may be refused after this.
         self.state.unstage(project, &publication)?;
         self.state.set_publications(project, &others)?;
         self.apply_replacements(project, ledger, replacements)?;

@@ -60,8 +60,8 @@ pub use files::request::{Condition, Entry, Op, Outcome, Refusal, Request, Reques
 pub use files::save_proof::{ChunkRun, ProvenName, ProvenSave, SaveProof};
 pub use files::version::{Metadata, Restored, SealedKeys, SealedVersion, StackInfo, Version, Versioning};
 pub use files::{
-    after, bundle, call, citation, countersigned, first_rules, grant, guard, lease, overlap, propagation,
-    provided, publication, records, removal, room, snapshot, upload,
+    after, bundle, call, citation, countersigned, first_rules, grant, guard, lease, mode, overlap,
+    propagation, provided, publication, records, removal, room, snapshot, upload,
 };
 pub use ids::{
     ClusterId, Epoch, Era, Height, ProjectId, RequestId, RingId, Ruleset, ServerId, SiteId, Term,

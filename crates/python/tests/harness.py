@@ -29,7 +29,8 @@ def run(*command, **options):
 
 def pipe_by_any_name(fs, files):
     """Saves files even if one then shares its name with a folder, as S3 may."""
-    with fs.keel._one_call([path.split("/")[1] for path in files]):
+    parts = [path.split("/")[1:] for path in files]
+    with fs.keel._one_call(["/".join(path[:end]) for path in parts for end in range(1, len(path) + 1)]):
         for path, data in files.items():
             name, _, inside = path.partition("/")
             fs.keel.project(name).write(inside, data)

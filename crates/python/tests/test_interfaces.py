@@ -181,7 +181,8 @@ def test_what_is_left_out_is_named(user, enrol, tmp_path):
     local, words = user.local("b", b""), "left-out"
     try:
         if isinstance(user, Web):
-            words = "1 of its 1 files and folders were not deleted"
+            command("cp", "-", f"keel://{name}/d/b")
+            words = "2 of its 2 files and folders were not deleted"
             said = user.clear(f"{name}/d", forbid)
         elif isinstance(user, Mount):
             with pytest.raises(OSError):

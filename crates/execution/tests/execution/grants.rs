@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_proof::call::{Action, Call};
 use keel_proof::grant::{GrantChange, MOST_GRANTS, OWN_FOR};
-use keel_proof::provided::Guard;
+use keel_proof::provided::{Guard, Names};
 use keel_proof::*;
 
 use crate::ring::*;
@@ -310,6 +310,92 @@ fn w29_a_link_shows_nothing_that_was_gone_before_it() {
     // A download that has begun can end.
     assert_eq!(ring.deposit(OWNER, "out/f"), saved(3));
     assert!(ring.serves(OTHER, "out/f", b"fit to show"));
+}
+
+#[test]
+fn w28_a_guest_makes_nothing_that_leads_out_of_her_folder() {
+    let mut ring = Ring::with_project();
+    ring.give(GUEST, "paper/", Right::Write, None);
+    ring.link(OTHER, "paper/", Right::Add, 1 << 20);
+    let content = content::Content::of_chunk(b"../secret");
+    let symbolic = |mode: &str| {
+        let metadata = Metadata::from_iter([(mode::MODE.into(), mode.as_bytes().to_vec().into())]);
+        Op::Save { condition: Condition::Always, content, metadata }
+    };
+    let refused = Outcome::Refused(Refusal::LeadsOut);
+    for who in [GUEST, OTHER] {
+        for mode in ["0120777", "120777", "41471"] {
+            assert_eq!(ring.run(who, file("paper/draft"), symbolic(mode)), refused);
+        }
+        assert_eq!(["paper/../x", "paper/./x", "paper//x"].map(|path| ring.deposit(who, path)), [refused; 3]);
+    }
+    assert_eq!(ring.run(GUEST, file("paper/plain"), symbolic("0100644")), saved(1));
+    assert_eq!(ring.run(OWNER, file("paper/in/link"), symbolic("0120777")), saved(1));
+    for (from, to) in [("paper/in/link", "paper/link"), ("paper/plain", "paper/../plain")] {
+        let (version, replaces) = (VersionNumber(1), VersionNumber(0));
+        let moved = Move { from: from.into(), version, content, to: to.into(), replaces, path_tag: None };
+        assert_eq!(ring.run(GUEST, file(to), Op::Move(vec![moved])), refused);
+    }
+    assert_eq!(ring.run(GUEST, file("paper/in/link"), Op::Delete { condition: Condition::Always }), saved(2));
+}
+
+#[test]
+fn w28_a_folders_reader_sees_it_as_it_was_and_a_link_does_not() {
+    let mut ring = Ring::with_project();
+    assert_eq!(["a/f", "b"].map(|path| ring.deposit(OWNER, path)), [saved(1); 2]);
+    let at = snapshot::At::Time(ring.tip.header.time);
+    ring.give(GUEST, "a/", Right::Read, None);
+    ring.link(OTHER, "a/", Right::Read, 0);
+    let earlier = |path| Query::Earlier(file(path), at.clone());
+    assert!(ring.tells(GUEST, earlier("a/f")));
+    assert!(!ring.tells(GUEST, earlier("b")) && !ring.tells(OTHER, earlier("a/f")));
+}
+
+#[test]
+fn w29_a_link_ends_with_its_makers_right() {
+    const SECOND: u32 = 33;
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.run(OWNER, file(""), share(SECOND, Some(Right::Own))), DONE);
+    ring.link(GUEST, "", Right::Read, 0);
+    ring.link(OTHER, "in/", Right::Add, 1 << 20);
+    assert!(ring.tells(GUEST, listing("", false)));
+    assert_eq!(ring.deposit(OTHER, "in/a"), saved(1));
+    assert_eq!(ring.run(SECOND, file(""), share(OWNER, None)), DONE);
+    assert!(!ring.tells(GUEST, listing("", false)));
+    assert_eq!(ring.deposit(OTHER, "in/b"), DENIED);
+}
+
+#[test]
+fn w29_a_drop_box_counts_a_bundle_only_when_it_is_published() {
+    let mut ring = Ring::with_project();
+    ring.link(GUEST, "in/", Right::Add, 3 * grant::LEAST_DROPPED_BYTES);
+    let bundled = |nonce| {
+        let op = save(Condition::Absent, b"x");
+        Op::Bundled(bundle::Bundled { nonce, folder_bytes: 3, op }.into()).with_names(Names::Tree)
+    };
+    let publish = |nonce, changes| {
+        let publication = bundle::bundle_id(&public(GUEST), nonce);
+        Op::Publish(publication::Publish { publication, changes, era: Era(0) }).with_names(Names::Tree)
+    };
+    let full = Outcome::Refused(Refusal::LinkFull);
+    let outcomes = ["in/a", "in/b", "in/c", "in/d"].map(|path| ring.run(GUEST, file(path), bundled(1)));
+    assert_eq!(outcomes, [saved(1), saved(1), saved(1), full]);
+    assert_eq!(["in/x", "in/y"].map(|path| ring.run(GUEST, file(path), bundled(2))), [saved(1); 2]);
+    assert_eq!(ring.run(GUEST, file("in/"), publish(2, 2)), DONE);
+    assert_eq!(ring.run(GUEST, file("in/"), publish(1, 3)), full);
+    assert_eq!(["in/e", "in/f"].map(|path| ring.deposit(GUEST, path)), [saved(1), full]);
+}
+
+// Known issue GS7a.
+#[test]
+#[should_panic(expected = "it is shown the delete")]
+fn w29_a_link_cannot_tell_a_name_that_was_deleted_before_it() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.deposit(OWNER, "f"), saved(1));
+    assert_eq!(ring.run(OWNER, file("f"), Op::Delete { condition: Condition::Always }), saved(2));
+    ring.pass(MINUTE);
+    ring.link(GUEST, "", Right::Read, 0);
+    assert!(!ring.tells(GUEST, Query::Latest(file("f"))), "it is shown the delete");
 }
 
 #[test]

@@ -34,7 +34,7 @@ pub struct Grant {
     pub right: Right,
     /// A whole second. The grant is in no header from then on.
     pub until: Option<Time>,
-    /// The owner who gave it, and when.
+    /// The owner who gave it, and when. For a link that is the device which signed.
     pub by: PublicKey,
     pub at: Time,
     pub link: Option<Link>,
@@ -107,6 +107,13 @@ impl Grant {
             _ => Right::Guest,
         }
     }
+}
+
+/// The most that the holder of these grants may still add, if only a drop box lets her save.
+pub fn room_of(grants: &[Grant]) -> Option<u64> {
+    let mut rooms = grants.iter().filter(|grant| grant.lets_save()).map(|grant| grant.link);
+    let first = rooms.next()??;
+    rooms.try_fold(first.bytes_left, |most, link| Some(most.max(link?.bytes_left)))
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ pub mod grant;
 pub mod guard;
 pub mod lease;
 pub(crate) mod ledger;
+pub mod mode;
 pub(crate) mod moves;
 pub mod overlap;
 pub mod propagation;

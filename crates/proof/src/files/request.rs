@@ -397,6 +397,8 @@ pub enum Refusal {
     Lapsed,
     #[error("the project has 65,536 locks in one ring, which is the most")]
     TooManyLeases,
+    #[error("a guest may neither save nor move a symbolic link, or a name with an empty, . or .. part")]
+    LeadsOut,
     /// Levels after the first number their new reasons here, so that the clients of the level before can read the outcome.
     #[error(
         "the cluster has a rule against it that this version of Keel does not know (number {0}); upgrade Keel"

@@ -8,7 +8,7 @@ use super::{Changes, confirmed, rights};
 use crate::grant::Grant;
 use crate::limits::PAGE_ITEMS;
 use crate::map::{Fetch, MissingNode, Reader};
-use crate::{Era, Found, ProjectId, PublicKey, Time};
+use crate::{Era, Found, ProjectId, PublicKey, Right, Time};
 
 type Lookup<T> = Result<T, MissingNode>;
 
@@ -47,7 +47,12 @@ pub(super) fn usable_by(map: &mut impl Entries, project: ProjectId, key: &Public
     let mut usable = Vec::new();
     if rights::right(map, project, key)?.is_some() && confirmed::is_confirmed(map, project)? {
         for who in rights::names_of(map, project, key)? {
-            usable.extend(grants_of(map, project, &who)?);
+            for grant in grants_of(map, project, &who)? {
+                // Rule W29: or whoever made a link would keep its right, when her own had ended.
+                if grant.link.is_none() || rights::right(map, project, &grant.by)? == Some(Right::Own) {
+                    usable.push(grant);
+                }
+            }
         }
     }
     Ok(usable)

@@ -4,8 +4,9 @@ use super::kept::Kept;
 use super::schema::{self, Part, section};
 use super::{State, grants, lookup};
 use crate::content::Content;
-use crate::grant::Grant;
+use crate::grant::{Grant, room_of};
 use crate::map::MissingNode;
+use crate::snapshot::At;
 use crate::{Found, Hash, Key, ProjectId, PublicKey, Query, Time, Version};
 
 type Lookup<T> = Result<T, MissingNode>;
@@ -33,6 +34,11 @@ impl Guest {
         self.grants.iter().any(Grant::lets_save)
     }
 
+    /// The most that she may still add, if only a drop box lets her save.
+    pub fn room(&self) -> Option<u64> {
+        room_of(&self.grants)
+    }
+
     /// Whether she may be told that this query has this result.
     pub fn may_learn(&self, state: &State, query: &Query, found: &Found) -> Lookup<bool> {
         Ok(match query {
@@ -40,9 +46,15 @@ impl Guest {
             Query::Account(_) => self.may_save(),
             Query::GrantsOf(_, whose) => *whose == self.key,
             Query::Latest(key) | Query::Leases(key) if self.since(&key.path).is_some() => true,
-            Query::History { key, .. } if self.since(&key.path) == Some(Time(0)) => true,
+            Query::History { key, .. } | Query::Earlier(key, At::Time(_))
+                if self.since(&key.path) == Some(Time(0)) =>
+            {
+                true
+            }
             // A path is resolved from the top, since any of its folders could be a link.
-            Query::Latest(key) | Query::History { key, before: None, .. } => {
+            Query::Latest(key)
+            | Query::History { key, before: None, .. }
+            | Query::Earlier(key, At::Time(_)) => {
                 is_nothing(found) && self.readable().any(|grant| grant.is_below(&key.path))
             }
             Query::Version(key, _) => match (self.since(&key.path), found) {
@@ -58,9 +70,10 @@ impl Guest {
             Query::ListAt { prefix, deleted: false, moment, .. } => {
                 self.since_below(prefix).is_some_and(|since| since <= moment.time)
             }
-            Query::List { prefix, .. } | Query::ListAt { prefix, .. } | Query::Uploads { prefix, .. } => {
-                self.since_below(prefix) == Some(Time(0))
-            }
+            Query::List { prefix, .. }
+            | Query::ListAt { prefix, .. }
+            | Query::ListEarlier { prefix, at: At::Time(_), .. }
+            | Query::Uploads { prefix, .. } => self.since_below(prefix) == Some(Time(0)),
             Query::Feed(feed) => self.since_below(&feed.prefix) == Some(Time(0)),
             Query::Parts { key, .. } => match found {
                 Found::Parts(Some(page)) if page.upload.author != self.key => {

@@ -502,6 +502,7 @@ fn state(pins: &mut Pins) {
         Leased(lease::Rival::File),
         Lapsed,
         TooManyLeases,
+        LeadsOut,
         Later(7),
     ]);
 }

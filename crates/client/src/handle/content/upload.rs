@@ -14,6 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keel_proof::call::Action;
 use keel_proof::content::{CHUNK_BYTES, CommonStart, Content};
+use keel_proof::grant::room_of;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::provided::Guard;
 use keel_proof::{Blob, Condition, Key, Ledger, Metadata, Op, ProjectId, Receipt, Refusal, RequestKey, Time};
@@ -278,12 +279,16 @@ impl User {
             stored == Stored::Retried
         };
         let is_plain_save = known_size.is_some();
-        let ledger = self.ledger_if_prompt(key, Recency::NEVER_BACKWARD).await;
+        let (ledger, link_room) =
+            tokio::join!(self.ledger_if_prompt(key, Recency::NEVER_BACKWARD), self.link_room_if_prompt(key));
         let (mut read, mut room, mut indexes) =
             (0, largest_save(ledger, is_plain_save), NewIndexes::default());
         loop {
             read += buffer.len() as u64;
             let size = known_size.unwrap_or(0).max(read);
+            if link_room.is_some_and(|room| size > room) {
+                return Err(Error::Refused(Refusal::LinkFull));
+            }
             if size > room {
                 room = largest_save(self.ledger_if_prompt(key, Recency::Fresh).await, is_plain_save);
                 if size > room {
@@ -354,6 +359,12 @@ impl User {
     async fn ledger_if_prompt(&self, key: &Key, recency: Recency) -> Option<Ledger> {
         let ledger = tokio::time::timeout(LEDGER_PATIENCE, Box::pin(self.ledger_at(key, recency))).await;
         Some(ledger.ok()?.ok()?.value)
+    }
+
+    /// What this user may still add, if she is a drop box.
+    async fn link_room_if_prompt(&self, key: &Key) -> Option<u64> {
+        let grants = Box::pin(self.own_grants(key, Recency::NEVER_BACKWARD));
+        room_of(&tokio::time::timeout(LEDGER_PATIENCE, grants).await.ok()?.ok()?)
     }
 
     /// Stores one chunk on a quorum.
