@@ -214,6 +214,15 @@ fn a_site_with_no_member_gets_past_two_followers_that_fetch_late() {
     assert!(trial.is_met_by(figures), "{figures:?}");
 }
 
+/// The nearest follower abroad is late too, and only a hedge to a member can show that.
+#[test]
+fn a_site_with_no_member_gets_past_a_late_follower_abroad() {
+    let harm = Harm::Attack(Attack::SlowFeed { delay: Duration::from_millis(300) });
+    let trial = CacheTrial { victims: Victims::First(2), harm };
+    let figures = trial.run("miami", Duration::from_secs(5), 2);
+    assert!(trial.is_met_by(figures), "{figures:?}");
+}
+
 #[test]
 fn members_caught_lying_get_no_change_of_view_and_keep_no_children() {
     let trial = CacheTrial { victims: Victims::Members, harm: Harm::Attack(Attack::Lie) };

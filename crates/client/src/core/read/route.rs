@@ -18,7 +18,7 @@
 //!
 //! After two late servers, a read goes to members only: one of any f+1 members answers, but any number of
 //! secondaries may be silent. The same holds for a large chunk that the reader's own site cannot supply.
-//! But a plain read that has passed over its whole site, and is late abroad, tries its site next.
+//! But a plain read that has passed over its whole site, and meets silence abroad, tries its site next.
 
 use std::time::Duration;
 
@@ -172,6 +172,7 @@ impl Route {
         let may_be_cut_off = urgency.late > 0
             && !urgency.is_bulk
             && !urgency.is_for_member
+            && self.servers().any(|server| asked(server) && servers.hedges.is_silent(now, server))
             && !self.candidates[..self.local].iter().any(|candidate| asked(candidate.server));
         let is_unreached =
             |it: &Candidate| it.kind == Kind::Member && servers.unconnected.contains(&it.server);
