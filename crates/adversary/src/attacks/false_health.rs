@@ -43,8 +43,8 @@ impl Behaviour for FeignSickness {
             pulse.lateness_us = u32::MAX;
             for progress in rings {
                 let Some(committee) = ctx.observer.committee(progress.ring) else { continue };
-                let mut views =
-                    (1..=committee.members.len() as u64).map(|ahead| View(progress.view.0.saturating_add(ahead)));
+                let mut views = (1..=committee.members.len() as u64)
+                    .map(|ahead| View(progress.view.0.saturating_add(ahead)));
                 if let Some(ours) = views.find(|view| committee.leader(*view).server == ctx.observer.me()) {
                     ctx.tell_member(to, progress.ring, ToMember::Doubt(ours));
                 }

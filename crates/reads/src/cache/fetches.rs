@@ -39,6 +39,7 @@ impl<E> Fetches<E> {
         self.open.len()
     }
 
+    /// Returns the request's number.
     pub fn send(
         &mut self,
         ctx: &mut Ctx,
@@ -47,7 +48,7 @@ impl<E> Fetches<E> {
         root: Hash,
         wanted: Wanted,
         errand: E,
-    ) {
+    ) -> u64 {
         let is_for_a_reader = !matches!(wanted, Wanted::Nodes(_));
         let patience = match purpose {
             Purpose::Read if is_for_a_reader && !ctx.topology.is_primary(source) => NEIGHBOUR_PATIENCE,
@@ -59,6 +60,7 @@ impl<E> Fetches<E> {
         self.open.insert(self.last, Open { source, due, errand });
         self.timers.insert((due, self.last));
         ctx.send(source, ToMirror::Fetch(Box::new(Fetch { number: self.last, purpose, root, wanted })));
+        self.last
     }
 
     /// Ends the request with this number, if it went to this server.

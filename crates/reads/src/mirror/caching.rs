@@ -91,7 +91,7 @@ impl Mirror {
             if !lacking.is_empty() {
                 if fetched.len() < MOST_ROUNDS {
                     let errand = Errand::Skip(Box::new((from, tip)), fetched);
-                    self.fetches.send(
+                    let fetch = self.fetches.send(
                         ctx,
                         from,
                         Purpose::Read,
@@ -99,7 +99,7 @@ impl Mirror {
                         Wanted::Nodes(lacking),
                         errand,
                     );
-                    self.following.iter_mut().for_each(|following| following.pushes.wait());
+                    self.following.iter_mut().for_each(|following| following.pushes.wait_for(from, fetch));
                 }
                 return;
             }
@@ -230,7 +230,12 @@ impl Mirror {
     pub(super) fn poll_cache(&mut self, ctx: &mut Ctx) {
         self.lender.expire(ctx.now.instant);
         while let Some((source, number)) = self.fetches.late(ctx.now.instant) {
-            self.on_fetched(ctx, source, number, Vec::new());
+            self.on_late_fetch(ctx, source, number);
+        }
+        if let Some(following) = &self.following
+            && following.pushes.awaited.is_some_and(|(source, _)| source != following.parent.server())
+        {
+            self.stop_waiting_for_nodes();
         }
         for mut miss in std::mem::take(&mut self.reads.misses) {
             match &self.following {
@@ -259,16 +264,31 @@ impl Mirror {
     /// Fetches nodes that the oldest push lacks.
     pub(super) fn fetch_for_replay(&mut self, ctx: &mut Ctx, lacking: Vec<Address>) {
         let (Some(following), Some(chain)) = (&mut self.following, &self.chain) else { return };
-        following.pushes.wait();
+        let parent = following.parent.server();
         let (root, wanted) = (chain.header().root, Wanted::Nodes(lacking.clone()));
-        self.fetches.send(
-            ctx,
-            following.parent.server(),
-            Purpose::Read,
-            root,
-            wanted,
-            Errand::Replay(lacking),
-        );
+        let fetch = self.fetches.send(ctx, parent, Purpose::Read, root, wanted, Errand::Replay(lacking));
+        following.pushes.wait_for(parent, fetch);
+    }
+
+    /// A secondary that has held up our pushes by its silence is left at once. Any answer would clear its count of failures.
+    fn on_late_fetch(&mut self, ctx: &mut Ctx, source: ServerId, number: u64) {
+        let has_held_up =
+            self.following.as_ref().is_some_and(|it| it.pushes.awaited == Some((source, number)));
+        self.on_fetched(ctx, source, number, Vec::new());
+        if let Some(following) = self.following.as_mut().filter(|it| it.parent.server() == source)
+            && has_held_up
+            && !ctx.topology.is_primary(source)
+        {
+            following.parent.leave(ctx, Offence::Slow);
+        }
+    }
+
+    /// Forgets the fetch that the pushes wait for. The oldest push is tried again, unless its sender has been left.
+    pub(super) fn stop_waiting_for_nodes(&mut self) {
+        if let Some((source, number)) = self.following.as_ref().and_then(|it| it.pushes.awaited) {
+            self.fetches.finish(source, number);
+            self.resume_pushes();
+        }
     }
 
     /// `nodes` is empty if the source is late.
@@ -368,7 +388,8 @@ impl Mirror {
         {
             let (purpose, root, wanted) = (fetch.purpose, fetch.root, fetch.wanted.clone());
             let errand = Errand::Child(child, fetch);
-            return self.fetches.send(ctx, following.parent.server(), purpose, root, wanted, errand);
+            self.fetches.send(ctx, following.parent.server(), purpose, root, wanted, errand);
+            return;
         }
         let answer = ToMirror::Fetched { number: fetch.number, purpose: fetch.purpose, nodes: found.nodes };
         if ctx.topology.role == Role::Primary && fetch.purpose == Purpose::Read {

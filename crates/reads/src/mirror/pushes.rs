@@ -45,6 +45,8 @@ pub struct Pushes {
     prefetched: usize,
     /// Whether a job or a prefetch is under way.
     is_busy: bool,
+    /// The source and the number of the fetch that the pushes wait for.
+    pub awaited: Option<(ServerId, u64)>,
     /// Whether the pushes wait for the server's checkpoints.
     pub is_held_up: bool,
     pub updates_in_job: usize,
@@ -86,8 +88,9 @@ impl Pushes {
     }
 
     /// Takes no push until [`Mirror::resume_pushes`].
-    pub fn wait(&mut self) {
+    pub fn wait_for(&mut self, source: ServerId, fetch: u64) {
         self.is_busy = true;
+        self.awaited = Some((source, fetch));
     }
 
     /// The newest header that the parent claims to have pushed, while we are behind for want of nodes.
@@ -100,6 +103,13 @@ impl Pushes {
     pub fn gathered(&self) -> Option<&Push> {
         let waiting = self.waiting.front().filter(|_| self.is_delayed);
         waiting.map(|(_, push)| push).or(self.delayed_in_job.as_ref())
+    }
+
+    /// Whether pushes were lost between the last that waits and this one.
+    fn has_gap_before(&self, from: ServerId, push: &Push) -> bool {
+        let Some((_, last)) = self.waiting.back().filter(|(sender, _)| *sender == from) else { return false };
+        let next = last.tip.certificate.header.height.0.saturating_add(1);
+        push.blocks.first().is_some_and(|block| block.header.height.0 > next)
     }
 
     /// Queues a push, or joins it to the one that is being gathered. Together they stay light.
@@ -136,6 +146,8 @@ impl Mirror {
         pushes.has_dropped |= pushes.bytes
             >= ctx.shared.push_bytes.unwrap_or(usize::MAX).clamp(LEAST_WAITING_BYTES, WAITING_BYTES);
         if !pushes.has_dropped {
+            // What has lost pushes may have lost the answer to our fetch too.
+            let is_wait_in_vain = pushes.awaited.is_some() && pushes.has_gap_before(from, &push);
             let is_first = ctx.shared.has_tick && !pushes.is_busy && pushes.waiting.is_empty();
             let is_plain =
                 is_first && self.chain.as_ref().is_some_and(|it| is_plain_after(&push, it.header()));
@@ -144,6 +156,10 @@ impl Mirror {
             let begun = (is_plain && has_saves).then(|| (ctx.next_beat(GATHERING), work_of(&push.blocks)));
             pushes.add(from, push);
             pushes.gathering = pushes.gathering.or(begun).filter(|(_, updates)| *updates <= GATHERED_UPDATES);
+            if is_wait_in_vain {
+                following.parent.on_gap(ctx);
+                self.stop_waiting_for_nodes();
+            }
         }
         self.take_a_push(ctx);
     }
@@ -243,6 +259,7 @@ impl Mirror {
         if let Some(following) = &mut self.following {
             (following.pushes.is_busy, following.pushes.delayed_in_job) = (false, None);
             following.pushes.updates_in_job = 0;
+            following.pushes.awaited = None;
         }
     }
 

@@ -369,3 +369,55 @@ fn a_fill_leaves_a_member_that_is_always_just_in_time() {
     assert!(has_filled_in_time(0));
     assert!(has_filled_in_time(1900), "the fill stays with its slow source");
 }
+
+/// A site's second follower begins to replay, and the answer to its first fetch for that is lost. `spoil` may change or
+/// drop the parent's second push after that. Returns the follower.
+fn lose_a_replays_nodes(world: &mut World, spoil: fn(&mut ToMirror) -> Option<u64>) -> ServerId {
+    let [parent, child, ..] = world.ranked(HOME)[..] else { unreachable!() };
+    world.heat(&[child]);
+    world.run(ms(300));
+    let mut pushes_since = None;
+    world.meddler = Box::new(move |from, to, message| {
+        match (between_mirrors(message).filter(|_| (from, to) == (parent, child)), &mut pushes_since) {
+            (Some(ToMirror::Fetched { .. }), None) => {
+                pushes_since = Some(0);
+                None
+            }
+            (Some(push @ ToMirror::Push(_)), Some(count)) => {
+                *count += 1;
+                if *count == 2 { spoil(push).map(ms) } else { Some(ms(0)) }
+            }
+            _ => Some(ms(0)),
+        }
+    });
+    world.sent.clear();
+    child
+}
+
+#[test]
+fn a_secondary_that_ignores_one_fetch_of_a_replay_is_left() {
+    let mut world = with_files_and(4);
+    let child = lose_a_replays_nodes(&mut world, |_| Some(0));
+    world.run_busy(ms(1300));
+    let members = world.ring.members();
+    let is_from_a_member = |(from, to, sent): (_, _, &ToMirror)| {
+        members.contains(&from) && to == child && matches!(sent, ToMirror::Push(_))
+    };
+    assert!(world.traffic().any(is_from_a_member));
+}
+
+#[test]
+fn a_replay_does_not_wait_for_a_parent_that_has_lost_a_push_or_has_gone() {
+    let bid_farewell = |push: &mut ToMirror| {
+        *push = ToMirror::Farewell;
+        Some(0)
+    };
+    for spoil in [|_: &mut ToMirror| None, bid_farewell] {
+        let mut world = with_files_and(4);
+        let child = lose_a_replays_nodes(&mut world, spoil);
+        world.run_busy(ms(200));
+        let height = world.ring.height();
+        world.run_busy(ms(400));
+        assert!(world.served(child) >= Some(height));
+    }
+}
