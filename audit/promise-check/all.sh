@@ -50,6 +50,11 @@ shortages.py check_shortages.py shortage --slow 0 --large 0
 shortages.py check_shortages.py shortage --slow 0 --large 0 --big
 shortages.py check_shortages.py harsh
 shortages.py check_shortages.py disaster --rough
+teams.py check_teams.py harsh
+teams.py check_teams.py gentle --big --two-liars
+teams.py check_teams.py disaster --rough
+crowded.py check.py harsh --wan 0
+crowded.py check.py overload --slow 0 --large 0
 losses.py check_losses.py all_restored --deletes
 losses.py check_losses.py most_restored --deletes --big
 losses.py check_losses.py ransomed --deletes

@@ -524,6 +524,10 @@ class History:
                 self.counts["P81"] += 1
                 if framed := set(ring["proven_liars"]) - guilty:
                     self.breach("P81", f"{framed} never lied, and is proved a liar in ring {ring['ring']} (line {line['n']})")
+        for line in self.by["turn"]:
+            self.counts["P522"] += 1
+            if line["exits"].count(0) > 1 or not {0, 5, 8}.issuperset(line["exits"]):
+                self.breach("P522", "two operators were told yes at once, or one was neither told yes nor no", line)
         for line in self.by["order"]:
             words = line["words"]
             if words[:2] == ["split", "--at"] and line["exit"] == 0:
@@ -589,8 +593,23 @@ class History:
         for name, lines in [item for item in lacking.items() if item[1]]:
             self.breach("P35/P84", f"{name} is a member, and lacks the bytes of {len(lines)} versions", *lines[:2])
 
+    def crowds(self):
+        """Of crowded.py. The lab's load exits with 1 at a wrong answer, and only counts those that never came."""
+        for line in self.by["heavy"]:
+            self.counts["P15"] += 1
+            if line["code"]:
+                self.breach("P15", "the heavy user got a wrong answer", line)
+        for line in self.by["recount"]:
+            if line["listed"] != line["saved"]:
+                self.breach("P2-P5", "the large project has lost or gained files", line)
+        for filled in self.by["filled"]:
+            for line in [l for l in self.by["disk"] if "-p" in l["server"]]:
+                self.counts["P170"] += 1
+                if line["peak_kb"] * 1024 > 1.1 * filled["memory_bytes"]:
+                    self.breach("P170", f"{line['server']} took {line['peak_kb']} KiB", filled)
+
     def judge(self):
-        for rule in (self.second_clicks, self.one_history, self.index, self.nothing_forged, self.updates_once, self.survives, self.order_of_reads, self.moves, self.syncs, self.folders, self.quotas, self.ages, self.presigned, self.long_listings, self.web_site, self.rights_and_codes, self.progress, self.operators, self.disks):
+        for rule in (self.crowds, self.second_clicks, self.one_history, self.index, self.nothing_forged, self.updates_once, self.survives, self.order_of_reads, self.moves, self.syncs, self.folders, self.quotas, self.ages, self.presigned, self.long_listings, self.web_site, self.rights_and_codes, self.progress, self.operators, self.disks):
             rule()
         for line in self.by["recorder_error"]:
             self.breach("recorder", line["error"])

@@ -29,7 +29,7 @@ class Losses(History):
         self.breaches: list[Any] = [("P93", *breach[1:]) for breach in self.breaches]
         self.kept = {file: [entry[0] for entry in log["logged"]] for file, log in self.final.items()}
         self.read = {(file_of(it), it["version"]): it for it in self.ok("get") if it["phase"] == "audit"}
-        rules = [self.true_bytes, self.operators, self.comes_back]
+        rules = [self.true_bytes, self.operators, self.comes_back, self.void_rights]
         if self.audited:
             rules += [self.conditions, self.told, self.one_end, self.keeps_what_is_left, self.last_copies]
         for rule in rules:
@@ -58,6 +58,15 @@ class Losses(History):
                 self.breach("P15", "bytes that nobody sent", line)
             if line.get("asked") not in (None, line["version"]):
                 self.breach("P93", "a number was answered with another version", line)
+
+    def void_rights(self) -> None:
+        if not any("SAVES MAY BE LOST" in line["out"] + line["err"] for line in self.by["order"]):
+            return
+        for line in self.by["holder"]:
+            self.counts["P555"] += 1
+            has_right = line["when"] == "given" or line["when"] == "confirmed" and line["user"] == "stayer"
+            if line["exit"] not in (0 if has_right else 6, 5):
+                self.breach("P555", "a right is not as a loss leaves it", line)
 
     def conditions(self) -> None:
         for line in self.ok(*UPDATES):

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""One run in which the sites go to the made-up next level, back and forward again, and the level is then raised. It needs root.
+"""One run in which the sites go to the made-up next level, back and forward again, and the level is then raised.
 
-`levels.py SCENARIO SEED OUT --big`, with the options of run.py. Every user keeps the earlier build. The scenario's rounds
-follow at the new level, and check.py judges the whole record. It prints the longest waits of a steady saver in each bucket.
+`levels.py SCENARIO SEED OUT --big`, as root, with the options of run.py. Every user keeps the earlier build. The
+scenario's rounds follow at the new level, and check.py judges the whole record. It prints the longest waits of a steady
+saver in each bucket.
 """
 
 import run  # First, since it enters the private namespaces.
@@ -20,19 +21,37 @@ from world import each, now
 NEXT = {"KEEL_MADE_UP_LEVEL": "rehearse"}
 
 
+def take_turn(it: run.Run, waiting: list[str]) -> tuple[L.User, str]:
+    """The operators of two sites ask at once, each from her own enrolled profile, until one is told yes."""
+    asking = list(zip(it.load.users[2:], it.rng.sample(waiting, min(2, len(waiting))), strict=False))
+    for _ in range(30):
+        exits = each(lambda its: ok_to_stop(*its, "--hold", "10m"), asking)
+        it.world.note("turn", exits=exits)
+        if 0 in exits:
+            operator, site = asking[exits.index(0)]
+            return operator, site
+        time.sleep(1)
+    raise RuntimeError(f"none of {waiting} ever got its turn")
+
+
+def ok_to_stop(operator: L.User, site: str, *words: str) -> int | None:
+    code: int | None = operator.world.keel(operator.profile, "admin", "ok-to-stop", site, *words)[0]
+    return code
+
+
 def roll(it: run.Run, build: dict[str, str]) -> None:
     """As docs/run/upgrade.md says, each site in turn."""
-    world = it.world
-    for site in it.rng.sample(world.sites, len(world.sites)):
-        if not it.order("ok-to-stop", site, "--hold", "10m", tries=30):
-            raise RuntimeError(f"{site} never got its turn")
+    world, waiting = it.world, list(it.world.sites)
+    while waiting:
+        operator, site = take_turn(it, waiting)
+        waiting.remove(site)
         servers = [server for server in world.servers if server.site == site]
         for server in servers:
             server.variables = build
         each(lambda server: server.stop(signal.SIGTERM), servers)
         each(lambda server: server.start(), servers)
         it.calm(f"{site} restarted")
-        it.order("ok-to-stop", site, "--done")
+        ok_to_stop(operator, site, "--done")
 
 
 def finish(it: run.Run) -> None:
@@ -73,7 +92,10 @@ def main() -> None:
         step()
         for bucket, its in waits.items():
             usual = statistics.median(its)
-            print(f"{name}, {bucket}: {len(its)} saves, usually {usual:.2f} s, at most {max(its) - usual:.2f} s more", flush=True)
+            print(
+                f"{name}, {bucket}: {len(its)} saves, usually {usual:.2f} s, at most {max(its) - usual:.2f} s more",
+                flush=True,
+            )
             its.clear()
     stop.set()
     each(threading.Thread.join, savers)

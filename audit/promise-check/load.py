@@ -381,9 +381,13 @@ class Site:
         line.update(t1=now(), status=status, **({} if status in (200, 303) else {"err": re.sub("<[^>]*>", " ", said.decode(errors="replace"))[-400:]}))
         return line, headers, said
 
-    def get(self, file):
+    def latest(self, file):
         line, _, said = self.call("get", file, "POST", "latest", body=b'[{"name": ""}]', outcome="failed")
-        if line["status"] == 200 and not (page := json.loads(said)[0])["live"]:
+        return line, json.loads(said)[0] if line["status"] == 200 else None
+
+    def get(self, file):
+        line, page = self.latest(file)
+        if line["status"] == 200 and not page["live"]:
             line.update(outcome="absent", version=int(page["latest"]))
         elif line["status"] == 200:
             second, headers, data = self.call("get", file, "GET", "content", f"&version={page['latest']}", outcome="failed")
@@ -403,6 +407,8 @@ class Site:
 
 
 class Load:
+    private = ["--private", "--no-recovery-key"]
+
     def __init__(self, world, projects, seed, pause=0.25, large=0.04, bulk=0, slow=1, deletes=False, quota=False, wide=False, more=False):
         """`projects` has f and the home for each name. `secret` is private, and `brief` keeps three old versions."""
         self.world, self.projects, self.seed, self.pause, self.large, self.running, self.threads = world, projects, seed, pause, large, True, []
@@ -413,7 +419,7 @@ class Load:
         self.guest = User(world, "guest", sites[-1])
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(User.enrol, [*self.users, self.guest]))
-            list(pool.map(lambda p: self.owner.insist("project", "create", p, "--faults", projects[p][0], "--home", projects[p][1], *["--private", "--no-recovery-key"] * (p == "secret")), projects))
+            list(pool.map(lambda p: self.owner.insist("project", "create", p, "--faults", projects[p][0], "--home", projects[p][1], *self.private * (p == "secret")), projects))
             list(pool.map(lambda p: [user.join(self.owner, p) for user in self.users], projects))
             own = Gateway(self.owner, 9100)
             self.buckets = [p for p in projects if p != "brief"]

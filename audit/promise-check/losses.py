@@ -25,6 +25,7 @@ KINDS = {
     "ransomed": "every server is put back, and the primaries' logs are moved out",
     "dropped": "a ring is recovered without the signers of its last saves, who then come back with all that they had",
 }
+SHARED = ("alpha", "firsts/shared")  # No split parts it from `first`.
 AT_RISK_S = 12  # For this long, saves are made that no backup has.
 
 
@@ -77,13 +78,34 @@ class Loss(run.Run):
     def recover(self, *words: str) -> None:
         if self.rng.random() < 0.5:
             self.order("recover", *words, interrupt=self.rng.uniform(5, 20))
-        is_done = self.order("recover", *words, tries=3, limit=60)  # It waits 5 minutes for lost bytes.
+        # It first waits a minute for a quorum that is given up, and in the end 5 minutes for lost bytes.
+        is_done = self.order("recover", *words, tries=3, limit=60 + 60 * bool(words))
         self.world.note("repeated", words=["recover", *words], ok=is_done)
         if not is_done:
             self.autopsy()
             raise run.Stuck
         self.world.note("recovered")
+        self.try_rights("unconfirmed")
         self.confirm()
+        self.try_rights("confirmed")
+
+    def give_rights(self) -> None:
+        """To a member, and to three whose rights a loss makes void: a guest, a member with an end, and a link."""
+        world, owner = self.world, self.load.owner
+        owner.put(SHARED, L.make("alpha", 100))
+        self.holders = [L.User(world, name, world.sites[0]) for name in ("stayer", "visitor", "student", "link")]
+        stayer, visitor, student = each(L.User.enrol, self.holders[:3])
+        folder, link = "keel://alpha/firsts/", self.holders[3]
+        for words in (["alpha", stayer.key], [folder, visitor.key], ["alpha", student.key, "--until", "1d"]):
+            owner.insist("share", *words)
+        made = owner.insist("link", "create", folder, "--web", "http://127.0.0.1:9300")[0]
+        link.insist("link", "open", made["url"], link.profile, "--cluster", world.scratch / "made/founding.keel")
+        self.try_rights("given")
+
+    def try_rights(self, when: str) -> None:
+        for user in self.holders:
+            code = self.world.keel(user.profile, "cat", L.url(SHARED), site=user.site)[0]
+            self.world.note("holder", user=user.name, when=when, exit=code)
 
     def confirm(self) -> None:
         """The owner confirms from a second machine, so that her own profile must still be told of the loss."""
@@ -99,6 +121,7 @@ class Loss(run.Run):
     def play(self) -> None:
         world, load = self.world, self.load
         everyone = [*load.users, load.owner, load.guest]
+        self.give_rights()
         if self.rng.random() < 0.5:
             self.order("split", "--at", f"{self.rng.choice(load.buckets)}/{self.rng.choice('ehmr')}")
         time.sleep(8)

@@ -13,7 +13,7 @@ from typing import Any
 
 from eras import Line
 from load import Load, User
-from world import Record, each, now
+from world import Host, Record, each, now
 
 Job = tuple[Callable[[Any, random.Random], object], object]
 
@@ -32,15 +32,21 @@ def entries(path: str, data: bytes) -> list[str]:
 
 
 class Mount:
+    project = "desk"
+
     def __init__(self, user: User, record: Record, is_fresh: bool, loses_journals: bool) -> None:
         self.user, self.record, self.is_fresh, self.loses_journals = user, record, is_fresh, loses_journals
         self.folder, self.journal = user.home / "mounted", 0
         self.tops: list[int] = []
         self.start()
 
+    def machine(self) -> Host:
+        desk: Host = self.user.world.desks[self.user.site]
+        return desk
+
     def start(self) -> None:
         user, world = self.user, self.user.world
-        words = [*world.desks[user.site].enter, "keel", "mount", *["--fresh"] * self.is_fresh, "keel://desk"]
+        words = [*self.machine().enter, "keel", "mount", *["--fresh"] * self.is_fresh, f"keel://{self.project}"]
         env, until = {**os.environ, "KEEL_HOME": str(user.profile)}, now() + 300
         while (began := now()) < until:
             with open(world.out / "logs" / f"gateway-mount-{user.name}.log", "a") as log:
@@ -113,7 +119,7 @@ class Mount:
         if not self.is_fresh:  # `keel unmount` then saves what is left.
             self.process.kill()
             self.note_end(expected=-9)
-        self.record.add(self.user.run("unmount", ("desk", ""), ["unmount", self.folder])[0])
+        self.record.add(self.user.run("unmount", (self.project, ""), ["unmount", self.folder])[0])
 
 
 class Mounts:

@@ -23,16 +23,18 @@ CRASHES = ["kill", "power", "power", "power", "pause", "cut", "cut_in", "cut_out
 class Run:
     taken = set()  # The rings of `robbed` that have more than f liars. Nothing is promised of them.
     tolerated = []  # Further findings of `keel status` that a calm may have.
+    settings = "scrub_bytes_per_second = 4000000\nupload_minutes = 10"
 
     def __init__(self, args, scratch):
         self.args, self.rng, self.f = args, random.Random(args.seed), 2 if args.big else 1
         sites, rng = EIGHT if args.big else SIX, self.rng
         twice = sites * 2 if args.scenario == "robbed" else ["boston", "hamburg"]
-        self.world = w = World(args.out, scratch, sites + twice, rng.sample(sites, 4), ["lisbon"], args.wan, "scrub_bytes_per_second = 4000000\nupload_minutes = 10", thin=args.scenario == "syncfail")
+        self.world = w = World(args.out, scratch, sites + twice, rng.sample(sites, 4), ["lisbon"], args.wan, self.settings, thin=args.scenario == "syncfail")
         sh(f"cp -a {w.admin} {w.admin}2")  # A second profile of the administrator.
         w.note("run", **{k: str(v) if isinstance(v, Path) else v for k, v in vars(args).items()})
         homes = rng.sample(sites, 3)
         projects = {"alpha": (self.f, homes[0]), "secret": (self.f, homes[1]), "brief": (self.f, rng.choice(homes))}
+        self.prefill(homes[0])
         self.load = L.Load(w, projects, args.seed, args.pause, args.large, args.bulk, args.slow, args.deletes, args.quota, args.wide, args.more)
         self.stolen, self.intruder, self.rotations, self.added_again = None, None, [], False
         self.restores = itertools.cycle(random.Random(args.seed).sample(list(itertools.product((False, True), repeat=2)), 4))
@@ -43,6 +45,9 @@ class Run:
         if args.two_liars:  # Who share no ring of four. Seats then stay where they are.
             pairs = [(a, b) for a in self.victims(99, rng) for b in self.victims(99, rng) if a.site != b.site]
             w.liars = list(next(pair for pair in pairs if not any(ring["faults"] == 1 and {s.name for s in pair} <= set(ring["members"]) for ring in self.rings_at_start)))
+
+    def prefill(self, home):
+        """What the cluster gets before it has users. `home` is that of the project `alpha`."""
 
     # Faults
 

@@ -8,6 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from check import History
 from check_losses import Losses
 from eras import ERA, counted
 
@@ -166,6 +167,11 @@ def loss(kind="dropped"):
         "dropped": at(11, "put", version=2, sha="two", tag="two"),
         "loss": note(20, "loss"),
         "recovered": note(30, "recovered"),
+        "order": note(29, "order", words=["recover"], exit=0, out="SAVES MAY BE LOST", err=""),
+        "suspended": note(30, "holder", user="stayer", when="unconfirmed", exit=6),
+        "member": note(30, "holder", user="stayer", when="confirmed", exit=0),
+        "guest": note(30, "holder", user="visitor", when="confirmed", exit=6),
+        "turn": note(30, "turn", exits=[0, 8]),
         "calm": note(30, "calm", ok=True, left=["something"]),
         "other": at(31, "put", "bob", version=ERA + 2, sha="other", tag="other", if_version=1, last=True),
         "told": at(32, "get", outcome="failed", exit=7),
@@ -202,6 +208,11 @@ DOCTORED_LOSSES = [
     ("P96", "set aside", {"tags": []}),
     ("P96", "run", {"scenario": "all_restored"}),
     ("P99", "sync", {"kept": []}),
+    ("P555", "suspended", {"exit": 0}),
+    ("P555", "member", {"exit": 6}),
+    ("P555", "guest", {"exit": 0}),
+    ("P522", "turn", {"exits": [0, 0]}),
+    ("P522", "turn", {"exits": [6, 6]}),
 ]
 
 
@@ -218,6 +229,21 @@ class BeyondTheAssumptions(unittest.TestCase):
                 record = loss()
                 record[name].update(change)
                 self.assertIn(promise, self.broken(record))
+
+
+class LargeStates(unittest.TestCase):
+    def broken(self, code=0, listed=9, peak_kb=110):
+        history = History([{"op": "projects", "keeps": {}, "projects": {}}])
+        history.by["heavy"], history.by["recount"] = [{"code": code}], [{"saved": 9, "listed": listed}]
+        history.by["filled"], history.by["disk"] = [{"memory_bytes": 102_400}], [{"server": "a-p1", "peak_kb": peak_kb}]
+        history.crowds()
+        return [breach[0] for breach in history.breaches]
+
+    def test_each_rule_catches_a_doctored_record(self):
+        self.assertEqual(self.broken(), [])
+        self.assertEqual(self.broken(code=1), ["P15"])
+        self.assertEqual(self.broken(listed=8), ["P2-P5"])
+        self.assertEqual(self.broken(peak_kb=111), ["P170"])
 
 
 class Records(unittest.TestCase):

@@ -9,11 +9,19 @@ import run  # First, since it enters the private namespaces.
 
 # isort: split
 
+import json
 import os
 import time
 
 import load as L
+from eras import File, Line
 from world import Server, each
+
+
+class EarlierSite(L.Site):
+    def latest(self, file: File) -> tuple[Line, Line | None]:
+        line, _, said = self.call("get", file, "GET", "latest", outcome="failed")
+        return line, json.loads(said) if line["status"] == 200 else None
 
 
 def upgrade(it: run.Run, path: str) -> None:
@@ -39,7 +47,11 @@ def upgrade(it: run.Run, path: str) -> None:
 def main() -> None:
     path = os.environ["PATH"]
     os.environ["PATH"] = os.environ["KEEL_EARLIER"] + os.pathsep + path
-    it = run.Run(*run.prepare(["gentle", "harsh", "disaster"]))
+    args, scratch = run.prepare(["gentle", "harsh", "disaster"])
+    L.Load.private = ["--private", "--recovery-key", scratch / "recovery.key"]
+    it = run.Run(args, scratch)
+    it.load.site.process.kill()
+    it.load.site = EarlierSite(it.load.users[1], 9004)
     it.load.start()
     time.sleep(10)
     for project in [*it.load.buckets, *["capped"] * it.args.quota]:
