@@ -4,14 +4,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use keel_machine::{Disk, Event, Notice, RareEvent, Snapshot};
+use keel_proof::catalog::{Project, Record};
 use keel_proof::content::{CHUNK_BYTES, Chunk, ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::map::NodeSource;
 use keel_proof::state::Bookmark;
 use keel_proof::*;
 use keel_wire::Message;
 use keel_wire::chunks::{ToChunks, Transfer};
-use keel_wire::reads::ToMirror;
+use keel_wire::reads::{ToMirror, ToReads};
 
+use crate::ring::key;
 use crate::world::{HOME, RING, World, between_mirrors, ms};
 
 const MEMBER: ServerId = ServerId(1);
@@ -150,6 +152,34 @@ fn a_copy_leaves_a_source_that_is_always_just_in_time() {
     // The source is timed by three answers, and the first round would need a fourth.
     let took = world.now().time.since(began);
     assert!(took < ms(4 * 1900), "the copy took {took:?}");
+}
+
+/// The catalog is the one ring that a secondary copies.
+#[test]
+fn a_secondarys_copy_leaves_a_parent_that_is_always_just_in_time() {
+    let has_copied_in_time = |delay| {
+        let mut world = World::new(1);
+        let owner = key("owner", 0).public();
+        for name in (0..2000).map(|number| format!("project-{number}")) {
+            let id = ProjectId::new(RING, &name, &owner, 0);
+            let project = Project { id, name, home: HOME, faults: 1, owner, salt: 0, restored: None };
+            world.publish(Record::Project(project));
+        }
+        // The members drop those blocks.
+        world.run(ms(20_000));
+        let (secondary, mut slow) = (world.ranked(HOME)[0], None);
+        world.wipe(secondary);
+        world.meddler = Box::new(move |from, to, message| {
+            let is_nodes = to == secondary
+                && matches!(message, Message::Reads(ToReads::Mirror { message: ToMirror::Nodes { .. }, .. }));
+            Some(ms(if is_nodes && *slow.get_or_insert(from) == from { delay } else { 0 }))
+        });
+        world.run_busy(ms(5 * 1900));
+        let stored = world.disks[&secondary].checkpoints.lock().unwrap().get(&RingId::CATALOG).cloned();
+        stored.is_some_and(|it| it.certificate.header.height > Height(2000))
+    };
+    assert!(has_copied_in_time(0));
+    assert!(has_copied_in_time(1900), "the copy stays with its slow source");
 }
 
 #[test]
