@@ -16,8 +16,9 @@ use super::read::overtaken::Overtaken;
 use super::read::proof_cache::ProofCache;
 use super::read::route::Route;
 use super::read::unpushed::Unpushed;
-use super::save::turns::{Turns, Word};
+use super::save::turns::Turns;
 use super::save::witnesses::Witnesses;
+use super::save::words::{Verdict, Word, Words};
 use super::servers::Servers;
 use crate::{Error, FailureReport, ServerError};
 
@@ -52,6 +53,9 @@ pub struct ClusterView {
     pub may_push: bool,
     /// Whether the client's calls come from callers who know nothing of each other, so that many updates are not one copy.
     pub is_gateway: bool,
+    words: Words,
+    /// The rings in which some member names a rate.
+    with_rates: BTreeSet<RingId>,
     /// Whether an update has waited for seconds for its turn under a rate.
     pub has_waited_for_a_rate: bool,
     pub(super) overtaken: Overtaken,
@@ -107,6 +111,8 @@ impl ClusterView {
             save_slack: Slack::for_saves(),
             may_push: true,
             is_gateway: false,
+            words: Words::default(),
+            with_rates: BTreeSet::new(),
             has_waited_for_a_rate: false,
             overtaken: Overtaken::default(),
             poor_relays: BanList::default(),
@@ -280,10 +286,35 @@ impl ClusterView {
     /// A server names a rate for one of this ring's projects, or lifts it (rule L10).
     pub(crate) fn on_rate(&mut self, now: Instant, ring: RingId, word: Word) {
         let is_in_use = self.knows(ring) && self.rings[&ring].turns.is_used_for(word.project);
-        if is_in_use && (self.committee(ring).member(word.member).is_ok() || word.weight_per_s == 0) {
-            let faults = self.committee(ring).faults();
-            let chance = self.chance();
-            self.ring(ring).turns.hear(now, word, faults, chance);
+        if !is_in_use || self.committee(ring).member(word.member).is_err() && word.weight_per_s > 0 {
+            return;
+        }
+        if self.words.hear(now, ring, &word) {
+            self.review_limits(now);
+        }
+        self.review_limit(now, ring, word.project);
+    }
+
+    fn review_limits(&mut self, now: Instant) {
+        for ring in self.with_rates.clone() {
+            for project in Vec::from_iter(self.rings[&ring].turns.named()) {
+                self.review_limit(now, ring, project);
+            }
+        }
+    }
+
+    /// Works out a project's limit from what the members have said.
+    pub(crate) fn review_limit(&mut self, now: Instant, ring: RingId, project: ProjectId) {
+        let verdict = self.words.verdict(now, self.committee(ring), project);
+        if verdict == Verdict::Free && !self.rings[&ring].turns.is_named(project) {
+            return;
+        }
+        let chance = self.chance();
+        self.ring(ring).turns.set_verdict(now, project, verdict, chance);
+        if self.rings[&ring].turns.has_words() {
+            self.with_rates.insert(ring);
+        } else {
+            self.with_rates.remove(&ring);
         }
     }
 
@@ -299,10 +330,8 @@ impl ClusterView {
 
     /// A server lifts a rate only on the connection on which it named it.
     pub(super) fn forget_rates_of(&mut self, now: Instant, member: ServerId) {
-        for ring in Vec::from_iter(self.rings.keys().copied()) {
-            for project in self.rings[&ring].turns.named_by(member) {
-                self.on_rate(now, ring, Word { member, project, weight_per_s: 0 });
-            }
+        if self.words.forget(member) {
+            self.review_limits(now);
         }
     }
 

@@ -42,8 +42,8 @@ use owed::Owed;
 use read::query::Read;
 use save::introduction::Introductions;
 pub use save::introduction::{INTRODUCTION, introduction};
-use save::turns::Word;
 use save::update::Update;
+use save::words::Word;
 pub use session::{Session, SignedUpdate};
 use task::{Ctx, Step, Task};
 

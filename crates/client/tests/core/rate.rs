@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_client::core::{Operation, Session};
 use keel_client::{Error, SignedUpdate};
-use keel_proof::ServerId;
+use keel_proof::{ProjectId, ServerId};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
@@ -69,7 +69,7 @@ impl Stage {
     fn limited(is_gateway: bool, members: &[u32], weight_per_s: u32) -> (Ring, Self) {
         let (ring, mut stage) = staged(is_gateway);
         stage.save(&ring);
-        stage.name(&ring, members, u32::MAX);
+        stage.name(&ring, members, u32::MAX - 1);
         stage.core.cancel(stage.tag);
         stage.pass_time(SECOND / 100);
         stage.name(&ring, members, weight_per_s);
@@ -112,6 +112,59 @@ fn a_liar_cannot_lower_an_honest_members_rate_nor_raise_that_of_two() {
         (0..100).for_each(|_| _ = stage.save_another(&ring));
         assert!((28..34).contains(&stage.sends_in(3 * SECOND)));
     }
+}
+
+/// A project of the same ring, since no check of the client's needs it to exist.
+fn neighbour(ring: &Ring) -> Ring {
+    let mut neighbour = ring.fork();
+    neighbour.project = ProjectId::new(ring.project.born_in(), "neighbour", &owner().public(), 0);
+    neighbour
+}
+
+#[test]
+fn a_members_word_holds_for_other_projects_until_it_names_those() {
+    let (ring, mut stage) = Stage::limited(false, &[0, 10], BRISK);
+    let neighbour = neighbour(&ring);
+    (0..300).for_each(|_| _ = stage.save_another(&neighbour));
+    assert!((8..13).contains(&stage.sends_in(SECOND)));
+    stage.name(&neighbour, &[10], u32::MAX);
+    assert!(stage.sends_in(SECOND) > 280);
+    (0..100).for_each(|_| _ = stage.save_another(&ring));
+    assert!((8..13).contains(&stage.sends_in(SECOND)));
+}
+
+#[test]
+fn a_users_projects_in_one_ring_share_what_she_may_have_open() {
+    let (ring, mut stage) = Stage::limited(false, &[0, 10], BRISK);
+    for project in [&ring, &neighbour(&ring)] {
+        (0..100).for_each(|_| _ = stage.save_another(project));
+    }
+    let sent = stage.replying(&[], &Reply::Declined(Declined::Busy), 19 * SECOND / 10);
+    assert!((5..=8).contains(&sent.iter().filter(|to| **to == 0).count()), "{sent:?}");
+}
+
+#[test]
+fn a_client_that_is_held_back_gives_only_some_of_its_saves_a_witness() {
+    let (ring, mut stage) = Stage::limited(false, &[0, 10], 100 * BRISK);
+    (0..1000).for_each(|_| _ = stage.save_another(&ring));
+    let sent = stage.replying(&[], &Reply::Declined(Declined::Busy), SECOND);
+    let saves = sent.iter().filter(|to| **to == 0).count();
+    let witnessed = sent.len() - saves;
+    assert!(saves > 400 && (saves / 8..saves / 2).contains(&witnessed), "{witnessed} of {saves}");
+}
+
+#[test]
+fn a_save_that_a_rate_explains_is_retried_ever_more_seldom() {
+    let (ring, mut stage) = Stage::limited(false, &[0, 10], BRISK);
+    stage.timeout = 30 * SECOND;
+    stage.save_another(&ring);
+    let mut to_the_leader = 0;
+    for _ in 0..5 {
+        stage.name(&ring, &[0, 10], BRISK);
+        let sent = stage.replying(&[], &Reply::Declined(Declined::Busy), 5 * SECOND);
+        to_the_leader += sent.iter().filter(|to| **to == 0).count();
+    }
+    assert_eq!(to_the_leader, 5);
 }
 
 #[test]

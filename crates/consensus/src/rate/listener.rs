@@ -32,6 +32,8 @@ pub(super) struct Listener {
     pub sharers: u32,
     /// In weight a second, for each user.
     pub rate: Option<f64>,
+    /// Whether the connection has a rate for some project. Its client would take that for this one too, unless told otherwise.
+    pub is_beside_a_rate: bool,
     /// The rate as a multiple of the fair one, and since when there is one.
     part: f64,
     since: Instant,
@@ -74,6 +76,7 @@ impl Listener {
             last_update: (author, now),
             sharers: 1,
             rate: None,
+            is_beside_a_rate: false,
             part: 1.0,
             since: now,
             told: None,
@@ -129,28 +132,35 @@ impl Listener {
     /// The word to push to the client, if the last one is far off or about to lapse. A push costs a good part of what an update does, so there is
     /// at most one for each update that the rate allows.
     pub fn push(&mut self, now: Instant) -> Option<u32> {
-        let is_spaced = self.rate.zip(self.told).is_none_or(|(rate, told)| {
+        let is_spaced = self.word().zip(self.told).is_none_or(|(rate, told)| {
             now.since(self.told_at).as_secs_f64() * rate.max(told) >= ENTRY_WEIGHT as f64
         });
-        let is_old = self.rate.is_some() && now.since(self.told_at) >= LASTING * 5;
+        let is_old = self.word().is_some() && now.since(self.told_at) >= LASTING * 5;
         if is_old || is_spaced && self.differs_by(WORTH_A_PUSH) { Some(self.tell(now)) } else { None }
     }
 
     /// The word to give in reply to an update. A client forgets a word that is not repeated.
     pub fn reply(&mut self, now: Instant) -> Option<u32> {
-        let is_old = self.rate.is_some() && now.since(self.told_at) >= LASTING * 2;
+        let is_old = self.word().is_some() && now.since(self.told_at) >= LASTING * 2;
         if is_old || self.differs_by(WORTH_A_REPLY) { Some(self.tell(now)) } else { None }
     }
 
     fn differs_by(&self, factor: f64) -> bool {
-        match (self.rate, self.told) {
+        match (self.word(), self.told) {
             (Some(rate), Some(told)) => rate > told * factor || told > rate * factor,
             (rate, told) => rate.is_some() != told.is_some(),
         }
     }
 
+    fn word(&self) -> Option<f64> {
+        match self.rate {
+            None if self.is_beside_a_rate => Some(u32::MAX.into()),
+            rate => rate,
+        }
+    }
+
     fn tell(&mut self, now: Instant) -> u32 {
-        (self.told, self.told_at) = (self.rate, now);
-        self.rate.map_or(0, |rate| (rate as u32).max(1))
+        (self.told, self.told_at) = (self.word(), now);
+        self.word().map_or(0, |rate| (rate as u32).max(1))
     }
 }

@@ -208,17 +208,21 @@ impl FairRate {
         let signals = BTreeMap::from_iter(signals);
         let mut limited = BTreeSet::new();
         for (link, listeners) in &mut self.listeners {
-            for listener in listeners {
+            for listener in &mut *listeners {
                 let Some(signal) = signals.get(&listener.group) else { continue };
                 listener.adjust(
                     now,
                     passed,
                     &Signal { lateness: signal.lateness + self.stamps.of(*link), ..*signal },
                 );
-                out.extend(listener.push(now).map(|rate| word(*link, listener, rate)));
                 if listener.rate.is_some() {
                     limited.insert(listener.group);
                 }
+            }
+            let has_a_rate = listeners.iter().any(|listener| listener.rate.is_some());
+            for listener in listeners {
+                listener.is_beside_a_rate = has_a_rate;
+                out.extend(listener.push(now).map(|rate| word(*link, listener, rate)));
             }
         }
         self.rings.values_mut().for_each(|ring| ring.is_limited = false);

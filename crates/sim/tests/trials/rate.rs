@@ -8,7 +8,7 @@ use keel_client::Error;
 use keel_client::core::Session;
 use keel_machine::RareEvent;
 use keel_proof::content::Content;
-use keel_proof::{Blob, Condition, Epoch, Metadata, Op, RingId};
+use keel_proof::{Blob, Condition, Epoch, Key, Metadata, Op, RingId};
 use keel_sim::{Ask, Call, CallId, Detail, Processors, START_TIME, Shape, Sim, key};
 use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
 use keel_wire::{Message, Tag};
@@ -32,7 +32,23 @@ impl Ring {
     fn new(faults: usize, users_a_site: usize) -> Self {
         let processors = Some(Processors { slowdown: 40 });
         let shape = Shape { processors, users_a_site, ..Shape::tidewater_tolerating(faults, "boston") };
+        Self::of(shape, 1)
+    }
+
+    /// The load is spread over the projects of three rings, which the same four servers hold.
+    fn three(users_a_site: usize, projects_a_ring: usize) -> Self {
+        let processors = Some(Processors { slowdown: 40 });
+        let shape =
+            Shape { processors, users_a_site, projects: 3, ..Shape::tidewater_tolerating(1, "boston") };
+        Self::of(shape, projects_a_ring)
+    }
+
+    fn of(shape: Shape, projects_a_ring: usize) -> Self {
         let mut sim = Sim::new(0, shape, Detail::Nothing);
+        let rings = sim.projects.len();
+        for nth in rings..rings * projects_a_ring {
+            sim.found_project(RingId((1 + nth % rings) as u64), &format!("more{nth}"), nth);
+        }
         (0..sim.auditor()).for_each(|user| sim.act_as_gateway(user));
         sim.run_for(3 * SECOND);
         Self { sim, beside: Box::new(|_| {}) }
@@ -51,7 +67,8 @@ impl Ring {
             }
             for user in users {
                 let name = format!("{}", sim.rng.below(1000));
-                sim.ask(user, Ask::Save(sim.file(&name), vec![1; 1024].into(), Condition::Always));
+                let project = sim.projects[sim.history.calls.len() % sim.projects.len()];
+                sim.ask(user, Ask::Save(Key::new(project, &name), vec![1; 1024].into(), Condition::Always));
             }
             (self.beside)(sim);
             sim.run_for(SECOND / 100);
@@ -136,6 +153,19 @@ fn ten_times_the_load_is_answered_or_fails_unsent_within_two_seconds_and_ends_wh
         ring.withstands_ten_times_its_load(|_| {});
         assert!(!ring.deposed());
     }
+}
+
+/// Each client saves to each project about once in 30 s, so few of its saves have a word of their own.
+#[test]
+fn a_crowd_that_saves_to_many_projects_is_answered_in_time_at_four_times_the_load() {
+    let mut ring = Ring::three(200, 5);
+    ring.run(12, CARRIED / 2);
+    ring.run(4, 4 * CARRIED);
+    let overload = ring.run(5, 4 * CARRIED);
+    let calls = ring.ended(overload);
+    let timely = calls.iter().filter(|call| is_saved(call) && wait(call) < 2 * SECOND).count() as u64 / 5;
+    assert!(timely >= CARRIED * 9 / 10, "{timely} saves a second were answered in time");
+    assert!(calls.iter().all(|call| is_saved(call) || matches!(call.ended, Some((_, Err(Error::NotSent))))));
 }
 
 #[test]

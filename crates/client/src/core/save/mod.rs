@@ -5,3 +5,4 @@ pub(crate) mod tally;
 pub(crate) mod turns;
 pub(crate) mod update;
 pub(crate) mod witnesses;
+pub(crate) mod words;

@@ -1,15 +1,17 @@
 //! Which of a client's updates to one ring may be sent now. The rest wait at home, where they cost the ring nothing (rule L10).
 //!
 //! Each user has a line for each project, and the lines take turns. While f+1 members name a rate for the project, a line
-//! sends no faster than that, and keeps no more open than that rate sends in a round.
+//! sends no faster than that, and its user keeps no more open than her rates send in a round.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keel_execution::ENTRY_WEIGHT;
 use keel_machine::Instant;
-use keel_proof::{ProjectId, PublicKey, ServerId};
+use keel_proof::{ProjectId, PublicKey};
 use keel_wire::Tag;
+
+use super::words::{Limit, Verdict};
 
 /// The most that is open, whatever the rate. The content is half of what a connection queues before it drops messages.
 const MOST_UPDATES: usize = 4096;
@@ -17,9 +19,6 @@ const MOST_BYTES: usize = 32 << 20;
 
 /// A line may have open what its rate sends in the network's time and this much more, and may send a fifth of that at once.
 const ROUND: Duration = Duration::from_millis(500);
-
-/// A member's word counts for this long, unless it is repeated.
-const WORD_LASTS: Duration = Duration::from_secs(10);
 
 pub(crate) type Sender = (ProjectId, PublicKey);
 
@@ -32,9 +31,12 @@ pub(crate) struct Turns {
     looks: u64,
     open: usize,
     open_bytes: usize,
-    words: BTreeMap<ProjectId, Words>,
+    /// The projects for which some member names a rate, and the limit if enough of them do.
+    limits: BTreeMap<ProjectId, Option<Limit>>,
     /// The projects that have had updates. Word of any other would only take memory.
     used: BTreeSet<ProjectId>,
+    /// The time that each user's open updates took of her rates.
+    open_time: BTreeMap<PublicKey, Duration>,
     /// What a save costs on the network.
     pub network: Duration,
     pub last_outcome: Option<Instant>,
@@ -45,6 +47,8 @@ struct Place {
     weight: usize,
     bytes: usize,
     is_open: bool,
+    /// Its weight divided by the rate at which it was sent, if there was one.
+    time: Duration,
 }
 
 #[derive(Default)]
@@ -61,35 +65,11 @@ struct Line {
     due: Option<(Instant, u64)>,
 }
 
-#[derive(Clone, Default)]
-struct Words {
-    /// Each member's rate, and until when it counts.
-    said: BTreeMap<ServerId, (u32, Instant)>,
-    limit: Option<Limit>,
-}
-
-/// The lowest rate that f+1 members, and so an honest one, would not exceed.
-#[derive(Clone, Copy)]
-pub(crate) struct Limit {
-    weight_per_s: f64,
-    pub since: Instant,
-    until: Instant,
-}
-
-/// A member's word of a project's rate. Zero lifts it.
-pub(crate) struct Word {
-    pub member: ServerId,
-    pub project: ProjectId,
-    pub weight_per_s: u32,
-}
-
 impl Turns {
     /// Puts an update in line. `bytes` is the size of its content, and `chance` is a random part of 1.
     pub fn join(&mut self, now: Instant, sender: Sender, tag: Tag, weight: usize, bytes: usize, chance: f64) {
-        if self.used.insert(sender.0) {
-            self.borrow_words(now, sender.0);
-        }
-        self.updates.insert(tag, Place { sender, weight, bytes, is_open: false });
+        self.used.insert(sender.0);
+        self.updates.insert(tag, Place { sender, weight, bytes, is_open: false, time: Duration::ZERO });
         // Thousands of lines may be new to a rate. If each sent its first update at once, that would be seconds of work.
         let ahead = self.limit(now, sender.0).map(|limit| (chance * ENTRY_WEIGHT as f64, limit.since));
         let line = self
@@ -103,17 +83,6 @@ impl Turns {
         }
     }
 
-    /// Members name a rate only for the projects that we have saved to. Until they do, a new one has the highest of those.
-    fn borrow_words(&mut self, now: Instant, project: ProjectId) {
-        let limits = self
-            .words
-            .keys()
-            .filter_map(|other| Some((self.limit(now, *other)?.weight_per_s as u32, *other)));
-        if let Some((_, other)) = limits.max() {
-            self.words.insert(project, self.words[&other].clone());
-        }
-    }
-
     /// The next update that may be sent. It counts as open until it [ends](Self::end).
     pub fn next(&mut self, now: Instant) -> Option<Tag> {
         while self.deadline()? <= now {
@@ -121,7 +90,8 @@ impl Turns {
             let limit = self.limit(now, sender.0);
             let line = self.lines.get_mut(&sender).expect("only a line is due");
             line.due = None;
-            let turn = limit.map_or(now, |limit| line.turn(now, limit, self.network));
+            let open_time = self.open_time.get(&sender.1).copied().unwrap_or_default();
+            let turn = limit.map_or(now, |limit| line.turn(now, limit, open_time, self.network));
             if limit.is_some() {
                 line.window = Some(line.open_weight.max(1));
             } else if line.window.is_some_and(|window| line.open_weight >= window) {
@@ -137,6 +107,10 @@ impl Turns {
                 line.waiting_weight -= place.weight;
                 line.open_weight += place.weight;
                 line.ahead = (limit.map_or(0.0, |limit| line.ahead(now, limit) + place.weight as f64), now);
+                if let Some(limit) = limit {
+                    place.time = Duration::from_secs_f64(place.weight as f64 / limit.weight_per_s);
+                    *self.open_time.entry(sender.1).or_default() += place.time;
+                }
                 self.open += 1;
                 self.open_bytes += place.bytes;
                 self.look_at(sender, now);
@@ -153,7 +127,10 @@ impl Turns {
     }
 
     pub fn end(&mut self, tag: Tag) {
-        let Some(Place { sender, weight, bytes, is_open }) = self.updates.remove(&tag) else { return };
+        let Some(Place { sender, weight, bytes, is_open, time }) = self.updates.remove(&tag) else { return };
+        if !time.is_zero() {
+            self.free_for_user(sender.1, time);
+        }
         let line = self.lines.get_mut(&sender).expect("an update has a line");
         if is_open {
             line.open_weight -= weight;
@@ -163,11 +140,25 @@ impl Turns {
         } else {
             line.waiting_weight -= weight;
         }
-        if line.open_weight + line.waiting_weight == 0 && !self.words.contains_key(&sender.0) {
+        if line.open_weight + line.waiting_weight == 0 && !self.limits.contains_key(&sender.0) {
             line.due.inspect(|due| _ = self.due.remove(&(*due, sender)));
             self.lines.remove(&sender);
         } else if is_open && line.window.is_some() {
             self.look_at(sender, Instant::default());
+        }
+    }
+
+    /// One of the user's updates has ended, which took this time of her rates. So her other lines may have room.
+    fn free_for_user(&mut self, user: PublicKey, time: Duration) {
+        if let Some(left) =
+            self.open_time.remove(&user).map(|open| open - time).filter(|left| !left.is_zero())
+        {
+            self.open_time.insert(user, left);
+        }
+        for project in Vec::from_iter(self.limits.keys().copied()) {
+            if self.lines.get(&(project, user)).is_some_and(|line| line.due.is_some()) {
+                self.look_at((project, user), Instant::default());
+            }
         }
     }
 
@@ -186,20 +177,18 @@ impl Turns {
         self.due.insert(((at, self.looks), sender));
     }
 
-    /// Notes a member's word, in a ring that tolerates this many faults. `chance` is a random part of 1.
-    pub fn hear(&mut self, now: Instant, word: Word, faults: usize, chance: f64) {
-        let Word { member, project, weight_per_s } = word;
+    /// Takes note of what the members now say of a project. `chance` is a random part of 1.
+    pub fn set_verdict(&mut self, now: Instant, project: ProjectId, verdict: Verdict, chance: f64) {
         let before = self.limit(now, project);
-        let words = self.words.entry(project).or_default();
-        words.said.insert(member, (weight_per_s, now + WORD_LASTS));
-        words.said.retain(|_, (rate, until)| *rate > 0 && now < *until);
-        let mut said = Vec::from_iter(words.said.values().copied());
-        said.sort_unstable();
-        words.limit = said.get(faults).map(|(rate, _)| Limit {
-            weight_per_s: f64::from(*rate),
-            since: before.map_or(now, |before| before.since),
-            until: said[..=faults].iter().map(|(_, until)| *until).min().unwrap_or(now),
-        });
+        let limit = match verdict {
+            Verdict::Limited(limit) => {
+                Some(Limit { since: before.map_or(now, |before| before.since), ..limit })
+            }
+            Verdict::Free | Verdict::InDoubt => None,
+        };
+        if self.limits.insert(project, limit) == Some(limit) && verdict != Verdict::Free {
+            return;
+        }
         let lines = self.lines.range_mut((project, PublicKey([0; 32]))..=(project, PublicKey([u8::MAX; 32])));
         let mut senders = Vec::new();
         for (sender, line) in lines {
@@ -209,8 +198,8 @@ impl Turns {
             senders.push(*sender);
         }
         senders.into_iter().for_each(|sender| self.look_at(sender, now));
-        if said.is_empty() {
-            self.words.remove(&project);
+        if verdict == Verdict::Free {
+            self.limits.remove(&project);
             let is_idle = |line: &Line| line.open_weight + line.waiting_weight == 0;
             self.lines.retain(|(of, _), line| *of != project || !is_idle(line));
         }
@@ -220,28 +209,30 @@ impl Turns {
         self.used.contains(&project)
     }
 
+    pub fn is_named(&self, project: ProjectId) -> bool {
+        self.limits.contains_key(&project)
+    }
+
+    /// The projects for which some member names a rate.
+    pub fn named(&self) -> impl Iterator<Item = ProjectId> {
+        self.limits.keys().copied()
+    }
+
     pub fn has_words(&self) -> bool {
-        !self.words.is_empty()
+        !self.limits.is_empty()
     }
 
     pub fn has_lines(&self) -> bool {
         self.updates.len() > self.open
     }
 
-    /// The projects of which this member has named a rate.
-    pub fn named_by(&self, member: ServerId) -> Vec<ProjectId> {
-        let named = self.words.iter().filter(|(_, words)| words.said.contains_key(&member));
-        named.map(|(project, _)| *project).collect()
-    }
-
     pub fn limit(&self, now: Instant, project: ProjectId) -> Option<Limit> {
-        self.words.get(&project)?.limit.filter(|limit| now < limit.until)
+        self.limits.get(&project)?.filter(|limit| now < limit.until)
     }
 
     /// Whether some member names a rate that too few others do.
     pub fn is_in_doubt(&self, now: Instant, project: ProjectId) -> bool {
-        let is_named = |words: &Words| words.said.values().any(|(_, until)| now < *until);
-        self.words.get(&project).is_some_and(is_named) && self.limit(now, project).is_none()
+        self.is_named(project) && self.limit(now, project).is_none()
     }
 
     /// How long an update that joined this line now would wait at the present rate.
@@ -269,8 +260,9 @@ impl Line {
     }
 
     /// When its next update may go, unless an open one ends or the rate changes first.
-    fn turn(&self, now: Instant, limit: Limit, network: Duration) -> Instant {
-        if self.open_weight as f64 >= limit.weight_per_s * (network + ROUND).as_secs_f64() {
+    fn turn(&self, now: Instant, limit: Limit, open_time: Duration, network: Duration) -> Instant {
+        let round = network + ROUND;
+        if open_time >= round || self.open_weight as f64 >= limit.weight_per_s * round.as_secs_f64() {
             return limit.until;
         }
         (now + limit.time_for(self.ahead(now, limit))).min(limit.until)

@@ -24,7 +24,7 @@ use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
 use keel_wire::reply::{Declined, Reply, millis};
 
 use super::tally::{Tally, Vote};
-use super::witnesses::is_cheap;
+use super::witnesses::{WITNESSED_PART, is_cheap};
 use crate::core::operation::Done;
 use crate::core::read::query::proof_of;
 use crate::core::session::{Session, SignedUpdate};
@@ -145,14 +145,18 @@ impl Update {
 
     fn witnesses(&self, ctx: &mut Ctx) -> Vec<ServerId> {
         let nearest = self.untold(ctx);
+        let chance = ctx.cluster_view.chance_if_limited(self.ring);
         let ring = ctx.cluster_view.ring(self.ring);
         let (now, faults) = (ctx.now.instant, ring.committee().faults());
         let bytes = self.signed_update.request().inline_content().map_or(0, |content| content.size);
         let project = self.signed_update.request().key.project;
+        let is_limited = ring.turns.limit(now, project).is_some();
         let places = if ring.turns.is_in_doubt(now, project) {
             // A member names a rate only for the updates that it sees, and the leader may be keeping quiet.
             0..faults + 1
-        } else if ring.turns.limit(now, project).is_some() || is_cheap(now, bytes, &ring.turns) {
+        } else if is_limited && ring.turns.has_lines() && chance >= WITNESSED_PART {
+            0..0
+        } else if is_limited || is_cheap(now, bytes, &ring.turns) {
             0..faults.max(1)
         } else {
             ring.witnesses.places(now, faults)
@@ -175,13 +179,14 @@ impl Update {
     /// Rule L1: the update is late, so offers it again by its id, and perhaps adds a witness.
     fn retry(&mut self, ctx: &mut Ctx) {
         let now = ctx.now.instant;
+        let is_held_up = self.is_held_up(ctx);
         let ring = ctx.cluster_view.ring(self.ring);
         ring.witnesses.on_late(now, self.began);
         self.first_retried.get_or_insert(now);
         // If the delay is on our link or the leader's, more copies only add to it. So no member is added at the
-        // first retry if there are f witnesses.
+        // first retry if there are f witnesses, unless a rate has put that retry off.
         let (leader, witnesses, faults) = (ring.leader(), self.told.len() - 1, ring.committee().faults());
-        let has_enough_witnesses = self.retries == 0 && witnesses >= faults;
+        let has_enough_witnesses = self.retries == 0 && witnesses >= faults && !is_held_up;
         for member in Vec::from_iter(self.told.keys().copied()) {
             self.offer(ctx, member);
         }
@@ -191,6 +196,10 @@ impl Update {
             self.tell_another(ctx, Intent::Order);
         }
         self.next_try = ctx.back_off(FIRST_PAUSE, self.retries, LONGEST_PAUSE);
+        if is_held_up {
+            // A crowd's retries would otherwise keep the servers as busy as its saves did.
+            self.next_try = self.next_try.max(now + now.since(self.began) * 3 / 4);
+        }
         self.retries += 1;
     }
 
@@ -387,8 +396,8 @@ impl Task for Update {
             return self.wait_for_turn(ctx);
         }
         // The members have said why it is late, and a retry would add to that.
-        if self.is_held_up(ctx) && ctx.now.instant < self.began + 2 * FIRST_PAUSE {
-            self.next_try = self.began + 2 * FIRST_PAUSE;
+        if self.is_held_up(ctx) && ctx.now.instant < self.began + 4 * FIRST_PAUSE {
+            self.next_try = self.began + 4 * FIRST_PAUSE;
         } else {
             self.retry(ctx);
         }

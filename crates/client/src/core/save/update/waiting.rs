@@ -11,6 +11,10 @@ const GATEWAY_WAITS: Duration = Duration::from_secs(1);
 impl Update {
     /// Joins the line, or looks again whether to stay in it.
     pub(super) fn wait_for_turn(&mut self, ctx: &mut Ctx) -> Step {
+        if !self.is_held_up(ctx) {
+            let project = self.signed_update.request().key.project;
+            ctx.cluster_view.review_limit(ctx.now.instant, self.ring, project);
+        }
         if self.would_wait_too_long(ctx) {
             return Some(Err(self.give_up(ctx)));
         }
