@@ -72,10 +72,14 @@ fn not_a_site(answer: impl std::fmt::Display) -> io::Error {
     io::Error::other(format!("it answers with {answer}, and not as a lab's site does"))
 }
 
-/// The cluster that a link's site says it belongs to. The link itself shows whether that is true.
-pub async fn cluster_at(site: &str) -> io::Result<DirectoryFile> {
-    let url = Url::parse(&format!("{site}/link/cluster.keel")).map_err(io::Error::other)?;
+/// The cluster that a link's site says it belongs to. The link itself shows whether that is true. `None` if the site says
+/// that the link does not work.
+pub async fn cluster_at(link: &str) -> io::Result<Option<DirectoryFile>> {
+    let url = Url::parse(&format!("{link}?cluster")).map_err(io::Error::other)?;
     let request = Request::get(url.as_str()).body(Vec::new()).map_err(io::Error::other)?;
     let answer = Fetcher::towards(&url)?.fetch(request).await?;
-    DirectoryFile::from_text(answer.body()).map_err(|_| not_a_site(answer.status()))
+    if answer.status() == StatusCode::NOT_FOUND {
+        return Ok(None);
+    }
+    DirectoryFile::from_text(answer.body()).map(Some).map_err(|_| not_a_site(answer.status()))
 }

@@ -6,12 +6,12 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Weak};
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{Query, Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{any, get};
+use axum::routing::any;
 use axum::{Extension, Json, Router};
 use futures_util::future::join_all;
 use futures_util::stream;
@@ -47,7 +47,8 @@ struct Visits {
     turns: Mutex<HashMap<PublicKey, Weak<Turns>>>,
     /// For finding out whether a link works, which anyone can ask.
     checks: Queues,
-    cluster_file: Arc<str>,
+    /// Whoever has this can read the catalog, so only a link that works gets it.
+    cluster_file: Bytes,
 }
 
 #[derive(Deserialize)]
@@ -59,6 +60,7 @@ struct Asked {
     #[serde(default)]
     from: String,
     zip: Option<String>,
+    cluster: Option<String>,
 }
 
 /// One request of a link that works.
@@ -83,15 +85,7 @@ pub fn routes(host: &Host) -> Router {
         checks: Queues::default(),
         host: host.clone(),
     };
-    Router::new()
-        .route("/link/cluster.keel", get(cluster_file))
-        .route("/link/{*rest}", any(serve))
-        .with_state(Arc::new(visits))
-}
-
-/// It is no secret, and a link names its cluster by a hash. So `keel link open` need not trust this.
-async fn cluster_file(State(visits): State<Arc<Visits>>) -> Response {
-    axum::body::Bytes::from_owner(Arc::<[u8]>::from(Arc::clone(&visits.cluster_file))).into_response()
+    Router::new().route("/link/{*rest}", any(serve)).with_state(Arc::new(visits))
 }
 
 async fn serve(
@@ -151,6 +145,7 @@ impl Visitor<'_> {
         match request.method {
             Method::PUT => self.take(body, request.headers.contains_key("sec-fetch-site")).await,
             Method::POST => self.take_many(body).await,
+            Method::GET if asked.cluster.is_some() => Ok(self.visits.cluster_file.clone().into_response()),
             Method::GET | Method::HEAD if self.grant.right == Right::Add => self.show_box(wants_a_page),
             Method::GET | Method::HEAD if !self.grant.covers_all_of(&self.grant.folder) => {
                 self.show_its_file(&request.headers, wants_a_page).await

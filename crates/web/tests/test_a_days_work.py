@@ -183,7 +183,12 @@ def test_a_days_work(cluster, browser, lab, tmp_path):
     link = browser.find("#address").text
     stranger = Client(lab)
     assert stranger.ask(link + "caf%C3%A9-7.csv").body == b"7" * 500
-    browser.press("See all links")
+    browser.press("Sign out")
+    lab.restart()
+    sign_in(browser, lab, "ada", is_new=False)
+    assert stranger.ask(link + "caf%C3%A9-8.csv").body == b"8" * 500
+    browser.find("a[href*=reef]").click()
+    browser.press("People")
     browser.find("#links button").click()
     browser.answer(True)
     eventually("the link to go", lambda: "Owner" in browser.text("table") and not browser.text("#links"))

@@ -7,7 +7,6 @@ import zipfile
 
 import pytest
 from selenium.webdriver import Keys
-
 from test_mishaps import listed, names, visit
 
 
@@ -33,7 +32,11 @@ def link(cluster, project):
 
 def test_a_link_reads_its_folder_and_nothing_else_until_it_is_withdrawn(cluster, browser, project, link, tmp_path):
     url = link("open/")
-    assert [curl(url), curl(url + "sub/"), curl(url + "a%20b.txt")] == [(200, b"a b.txt\nsub/\n"), (200, b"c.html\n"), (200, b"open/a b.txt")]
+    assert [curl(url), curl(url + "sub/"), curl(url + "a%20b.txt")] == [
+        (200, b"a b.txt\nsub/\n"),
+        (200, b"c.html\n"),
+        (200, b"open/a b.txt"),
+    ]
     for outside in ["../opener", "%2e%2e/secret/d", "?name=../secret/", "gone", "/secret/d", "../?zip"]:
         assert curl(url + outside)[0] == 404, outside
     assert zipfile.ZipFile(io.BytesIO(curl(url + "?zip")[1])).namelist() == ["open/a b.txt", "open/sub/c.html"]
@@ -51,15 +54,19 @@ def test_a_link_reads_its_folder_and_nothing_else_until_it_is_withdrawn(cluster,
 
     assert curl(url[:-2] + ("0/" if url[-2] != "0" else "1/"))[0] == 404
     cluster.keel("link", "rm", project, url)
-    assert curl(url + "a%20b.txt")[0] == 404
+    assert [curl(url + rest)[0] for rest in ["a%20b.txt", "?cluster"]] == [404, 404]
+    again = ["keel", "link", "open", url, tmp_path / "late"]
+    assert subprocess.run(again, env=cluster.environment | nowhere, capture_output=True).returncode == 3
 
 
-def test_a_link_to_a_file_gives_that_file_alone(browser, link):
+def test_a_link_to_a_file_gives_that_file_alone(cluster, browser, project, link, tmp_path):
     url = link("opener")
     assert [curl(url), curl(url + "opener")] == [(200, b"opener")] * 2
     assert [curl(url + rest)[0] for rest in ["x", "/", "../open/"]] == [404] * 3
     browser.get(url)
     assert browser.download(browser.find("#download").click).read_bytes() == b"opener"
+    cluster.keel("link", "open", url, tmp_path / "holder")
+    assert cluster.keel("ls", f"keel://{project}/opener", KEEL_HOME=str(tmp_path / "holder")) == b"opener\n"
 
 
 def test_a_drop_box_takes_new_files_up_to_its_limit_and_shows_none(cluster, browser, project, link, tmp_path):

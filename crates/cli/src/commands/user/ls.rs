@@ -50,7 +50,10 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         Err(error) => return Err(naming_own_folders(user_ctx, address, error).await),
     };
     if count == 0 && !address.is_folder() {
-        count = list(user_ctx, args, address).await?;
+        count = match list(user_ctx, args, address).await {
+            Err(error) if is_denied(&error) => list_one_file(user_ctx, args, address).await?,
+            count => count?,
+        };
     }
     if count == 0 && !address.path.is_empty() {
         Err(user_ctx.absent(address, "there is nothing there").await)
@@ -59,9 +62,21 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
 }
 
+fn is_denied(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<keel::Error>().is_some_and(|it| it.kind() == keel::ErrorKind::Denied)
+}
+
+/// A link to one file may not list the names that begin like it.
+async fn list_one_file(user_ctx: &UserCtx, args: &Args, file: &Address) -> Result<usize> {
+    let found = user_ctx.project_of(file).await?.look_up(&file.path, None).await?;
+    let Some(version) = found.value.filter(|version| version.content.is_some()) else { return Ok(0) };
+    user_ctx.show([line(user_ctx, file, &Listed::File { path: file.path.clone(), version }, args.long)])?;
+    Ok(1)
+}
+
 /// A guest is denied the top of her project, which is where she would look for her folders.
 async fn naming_own_folders(user_ctx: &UserCtx, address: &Address, error: anyhow::Error) -> anyhow::Error {
-    if error.downcast_ref::<keel::Error>().is_some_and(|it| it.kind() == keel::ErrorKind::Denied)
+    if is_denied(&error)
         && let Ok(project) = user_ctx.present(address).await
     {
         for grant in project.own_grants().await.unwrap_or_default() {

@@ -8,7 +8,7 @@ use keel_client::Profile;
 use keel_proof::{Directory, DirectoryFile, Right, SiteId};
 use serde_json::json;
 
-use super::exit::usage;
+use super::exit::{absent, usage};
 use super::show::{self, Line, printable};
 use super::user_ctx::{Options, site_named};
 use crate::commands::files;
@@ -33,7 +33,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
     if args.folder.symlink_metadata().is_ok() {
         return usage(format!("{} exists already; choose another name", args.folder.display()));
     }
-    let (directory, near) = find_cluster(args).await?;
+    let (directory, near) = find_cluster(args, &link).await?;
     let site = options.site.as_deref().map_or(Ok(near), |name| site_named(&directory, name))?;
     Profile::join(&args.folder, &directory, &link.key(), site)?;
     let line = describe(&link, &args.folder, options).await;
@@ -44,19 +44,27 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
 }
 
 /// Nothing here is trusted: the link names its cluster by a hash.
-async fn find_cluster(args: &Args) -> Result<(Directory, SiteId)> {
+async fn find_cluster(args: &Args, link: &ShareLink) -> Result<(Directory, SiteId)> {
     let own = Profile::usual_place().and_then(Profile::open);
     let file: DirectoryFile = match (&args.cluster, own, ShareLink::site_in(args.link.trim())) {
         (Some(path), ..) => files::read(path)?,
         (None, Ok(own), _) => return Ok((own.directory().clone(), own.site())),
-        (None, Err(_), Some(site)) => keel_web::cluster_at(site)
-            .await
-            .context("cannot ask the link's site; name the cluster with --cluster")?,
+        (None, Err(_), Some(site)) => ask_site(&link.url(site)).await?,
         (None, Err(_), None) => return usage("the link names no site; name the cluster with --cluster"),
     };
     let directory = file.open().context("the cluster's file is damaged")?;
     let first = *directory.sites.keys().next().context("the cluster has no site")?;
     Ok((directory, first))
+}
+
+async fn ask_site(link: &str) -> Result<DirectoryFile> {
+    let answer = keel_web::cluster_at(link).await;
+    match answer.context("cannot ask the link's site; name the cluster with --cluster")? {
+        Some(file) => Ok(file),
+        None => absent(
+            "its site says that this link has ended, or was withdrawn; ask whoever sent it for another",
+        ),
+    }
 }
 
 async fn describe(link: &ShareLink, folder: &Path, options: &Options) -> Result<Line> {
