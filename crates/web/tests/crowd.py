@@ -1,6 +1,8 @@
 """Measures a lab's site under a crowd: its memory, and how long each act takes. Every answer is checked.
 
-Run it with the tools of `cargo xtask web`, and `keel` on the path: crowd.py [PEOPLE] [SECONDS] [GREEDY_THREADS] [STRANGERS]
+Run it with the tools of `cargo xtask web`, and `keel` on the path:
+
+    crowd.py [PEOPLE] [SECONDS] [GREEDY_THREADS] [STRANGERS]
 """
 
 import collections
@@ -36,9 +38,10 @@ def batch(client, folder):
 
 
 def is_whole(answer):
-    return answer.status == 200 and sum(
-        not it.is_dir() for it in zipfile.ZipFile(io.BytesIO(answer.body)).infolist()
-    ) == 50
+    return (
+        answer.status == 200
+        and sum(not it.is_dir() for it in zipfile.ZipFile(io.BytesIO(answer.body)).infolist()) == 50
+    )
 
 
 ACTS = {
@@ -108,7 +111,9 @@ def strangers(lab, count, seconds, start):
     tls, site = Client(lab).tls, urlsplit(lab.url)
     held = []
     for _ in range(count):
-        held.append(tls.wrap_socket(socket.create_connection((site.hostname, site.port)), server_hostname=site.hostname))
+        held.append(
+            tls.wrap_socket(socket.create_connection((site.hostname, site.port)), server_hostname=site.hostname)
+        )
         held[-1].sendall(b"GET / HTTP/1.1\r\nPadding: " + b"x" * 30_000)
     start.wait()
     time.sleep(seconds)

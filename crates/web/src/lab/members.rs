@@ -30,6 +30,9 @@ const NAME_LENGTH: usize = 40;
 
 const FORMS_AT_ONCE: usize = 2;
 
+/// Each reads the list of names and tells every ring, all as the site's one user. A whole course at once would time out.
+const ENROLMENTS_AT_ONCE: usize = 64;
+
 /// Someone for whom the site holds a key. It lives as long as her sessions do.
 pub struct Member {
     pub account: Hash,
@@ -53,6 +56,7 @@ pub struct Members {
     accounts: Mutex<HashMap<Hash, Arc<Place>>>,
     /// The names that have been offered. The catalog does not refuse one that is taken.
     names: Mutex<HashMap<Hash, String>>,
+    enrolments: Semaphore,
 }
 
 struct Place {
@@ -63,7 +67,8 @@ struct Place {
 
 impl Members {
     pub fn new(host: Host, charter: Charter, terms: Arc<Terms>) -> Self {
-        Self { host, charter, terms, accounts: Mutex::default(), names: Mutex::default() }
+        let enrolments = Semaphore::new(ENROLMENTS_AT_ONCE);
+        Self { host, charter, terms, accounts: Mutex::default(), names: Mutex::default(), enrolments }
     }
 
     pub fn group(&self) -> &str {
@@ -124,6 +129,7 @@ impl Members {
         way: Way,
         ended: Option<&Member>,
     ) -> Result<Option<Arc<Member>>> {
+        let _turn = self.enrolments.acquire().await;
         let key = keel_net::random_key();
         let Some(device) = self.device_for(visitor, way, &key).await? else { return Ok(None) };
         let folder = self.folder_of(visitor);
