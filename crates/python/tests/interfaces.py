@@ -63,6 +63,13 @@ class Command(Interface):
     def create(self, address, data):
         self.save(address, data, "--if-absent")
 
+    def read(self, address):
+        command("cp", f"keel://{address}", self.folder / "read")
+        return (self.folder / "read").read_bytes()
+
+    def delete(self, address):
+        command("rm", f"keel://{address}")
+
     def add(self, folder, path, data):
         self.upload(self.local(path, data), folder)
 
@@ -110,11 +117,23 @@ class Sync(Interface):
     def add(self, folder, path, data):
         self.upload(self.local(path, data), folder)
 
+    def read(self, address):
+        folder, _, file = address.rpartition("/")
+        self.download(folder, self.folder / "read")
+        return (self.folder / "read" / file).read_bytes()
+
+    def delete(self, address):
+        """The file must be its folder's only one."""
+        folder, _, file = address.rpartition("/")
+        self.download(folder, self.folder / "read")
+        (self.folder / "read" / file).unlink()
+        self.upload(self.folder / "read", folder, "--delete", "--yes")
+
     def copy_folder(self, source, target, file):
         command("sync", f"keel://{source}", f"keel://{target}")
 
-    def upload(self, local, folder):
-        return command("sync", local, f"keel://{folder}")
+    def upload(self, local, folder, *options):
+        return command("sync", *options, local, f"keel://{folder}")
 
     def download(self, folder, local):
         command("sync", f"keel://{folder}", local)
@@ -130,10 +149,43 @@ class Sync(Interface):
         command("sync", "--delete", local, f"keel://{folder}")
 
 
+class Watch(Sync):
+    """Local files change only once a watch has made its first round."""
+
+    def watch(self, *words, meanwhile=lambda: None):
+        words = ["keel", "sync", "--watch", "--json", *words]
+        with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as watch:
+            said = ""
+            while "lag_seconds" not in said and (line := watch.stdout.readline()):
+                said += line
+            meanwhile()
+            watch.terminate()
+            said += watch.stdout.read()
+        if watch.returncode:
+            raise OSError(said)
+
+    def upload(self, local, folder, *options):
+        (watched := self.folder / "watched").mkdir()
+        with contextlib.suppress(OSError):
+            Sync.download(self, folder, watched)
+
+        def change():
+            [file.unlink() for file in watched.iterdir() if not (local / file.name).exists()]
+            [(watched / file.name).write_bytes(file.read_bytes()) for file in local.iterdir()]
+
+        self.watch(*options, watched, f"keel://{folder}", meanwhile=change)
+
+    def download(self, folder, local):
+        self.watch(f"keel://{folder}", local)
+
+
 class S3(Interface):
-    many = 3
+    many, page_keys = 3, 2
 
     def call(self, method, address, *headers, data=None):
+        return self.bytes_of(method, address, *headers, data=data).decode()
+
+    def bytes_of(self, method, address, *headers, data=None):
         key = f"user = {os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}"
         (self.folder / "curl").write_text(key)
         words = ["curl", "-K", self.folder / "curl", "-sS", "--fail-with-body", "--noproxy", "*", "-X", method]
@@ -143,7 +195,13 @@ class S3(Interface):
         assert done.returncode in (0, 22) and b"Signature" not in done.stdout, done
         if done.returncode or b"<Error>" in done.stdout:
             raise OSError(done.stdout.decode())
-        return done.stdout.decode()
+        return done.stdout
+
+    def read(self, address):
+        return self.bytes_of("GET", address)
+
+    def delete(self, address):
+        self.call("DELETE", address)
 
     def save(self, address, data, *headers):
         self.call("PUT", address, *headers, data=data)
@@ -166,7 +224,9 @@ class S3(Interface):
     def listing(self, folder):
         (project, path), pages, token = folder.split("/", 1), "", ""
         while True:
-            pages += (page := self.call("GET", f"{project}?{token}list-type=2&max-keys=2&prefix={path}%2F"))
+            pages += (
+                page := self.call("GET", f"{project}?{token}list-type=2&max-keys={self.page_keys}&prefix={path}%2F")
+            )
             if not (found := re.search("<NextContinuationToken>(.*?)<", page)):
                 return pages
             token = f"continuation-token={quote(found[1], safe='')}&"
@@ -176,6 +236,54 @@ class S3(Interface):
         meanwhile()
         for key, tag in listed:
             self.call("DELETE", f"{folder.split('/')[0]}/{key}", f"If-Match: {html.unescape(tag)}")
+
+
+class Multipart(S3):
+    def save(self, address, data, *headers):
+        upload = re.search("<UploadId>(.*?)<", self.call("POST", f"{address}?uploads="))[1]
+        self.call("PUT", f"{address}?partNumber=1&uploadId={upload}", *headers, data=data)
+        tag = re.search("<ETag>.*?</ETag>", self.call("GET", f"{address}?uploadId={upload}"))[0]
+        parts = f"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber>{tag}</Part></CompleteMultipartUpload>"
+        self.call("POST", f"{address}?uploadId={upload}", data=parts.encode())
+
+    def copy(self, source, target):
+        self.save(target, b"", f"x-amz-copy-source: {source}")
+
+
+class Visit:
+    """The address in `KEEL_LINK`, which is to a folder at a project's top, as curl uses it."""
+
+    def __init__(self, _):
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        pass
+
+    def call(self, method, address, data=None):
+        request = urllib.request.Request(os.environ["KEEL_LINK"] + address.split("/", 2)[2], data, method=method)
+        try:
+            with self.opener.open(request) as answer:
+                return answer.read()
+        except urllib.error.HTTPError as error:
+            raise OSError(error.read().decode()) from None
+
+    def read(self, address):
+        return self.call("GET", address)
+
+    def save(self, address, data):
+        self.call("PUT", address, data)
+
+    def delete(self, address):
+        self.call("DELETE", address)
+
+    def listing(self, folder):
+        names = self.read(f"{folder}/").decode()
+        if names.startswith("This link takes"):
+            raise OSError(f"a drop box shows none: {names}")
+        return names
 
 
 class Web(Interface):
@@ -191,11 +299,14 @@ class Web(Interface):
         return self
 
     def call(self, url, method="GET", data=None):
+        return html.unescape(self.bytes_of(url, method, data).decode())
+
+    def bytes_of(self, url, method="GET", data=None):
         request = urllib.request.Request(urljoin(self.projects, url), data, {"Sec-Fetch-Site": "same-origin"})
         request.method = method
         try:
             with self.opener.open(request) as answer:
-                return html.unescape(answer.read().decode())
+                return answer.read()
         except urllib.error.HTTPError as error:
             raise OSError(error.read().decode()) from None
 
@@ -203,10 +314,19 @@ class Web(Interface):
         project, path = address.split("/", 1)
         # A page's changes name the project that it showed.
         if project not in self.shown:
-            self.shown[project] = re.search(r"[?&]id=([^&]+)", self.call(f"{self.projects}/{project}"))[1]
-        return f"{self.projects}/{project}{page}?{urlencode({'id': self.shown[project], 'path': path} | query)}"
+            # A guest's first page has no changes.
+            self.shown[project] = re.findall(r"[?&](id)=([^&]+)", self.call(f"{self.projects}/{project}"))[:1]
+        return f"{self.projects}/{project}{page}?{urlencode(dict(self.shown[project], path=path, **query))}"
+
+    def read(self, address):
+        return self.bytes_of(self.url(address, "/content"))
+
+    def delete(self, address):
+        self.call(self.url(address, "/delete", latest=1), "POST", b"")
 
     def save(self, address, data):
+        if "cannot see any" in self.call(self.url(address.rpartition("/")[0] + "/")):
+            return self.call(self.url(address, "/content"), "PUT", data)
         latest = re.search(r'"latest":"(\d+)"', self.call(self.url(address, "/latest"), "POST", b'[{"name": ""}]'))[1]
         self.call(self.url(address, "/content", latest=latest), "PUT", data)
 
@@ -217,7 +337,10 @@ class Web(Interface):
         self.call(self.url(address, "/restore", version=version, latest=latest), "POST", b"")
 
     def listing(self, folder):
-        return self.call(self.url(f"{folder}/"))
+        page = self.call(self.url(f"{folder}/"))
+        if "Shared with you" in page:
+            raise OSError(f"the page that says where else to look, since the user may not read this: {page}")
+        return page
 
     def clear(self, folder, meanwhile=lambda: None):
         question = self.call(self.url(f"{folder}/", "/delete-folder"))
@@ -265,7 +388,7 @@ class Mount(Interface):
 
 class Python(Interface):
     def __enter__(self):
-        self.fs = fsspec.filesystem("keel", skip_instance_cache=True)
+        self.fs = fsspec.filesystem("keel", profile=os.environ["KEEL_HOME"], skip_instance_cache=True)
         return self
 
     def save(self, address, data):
@@ -273,6 +396,12 @@ class Python(Interface):
 
     def create(self, address, data):
         self.fs.pipe(address, data, mode="create")
+
+    def read(self, address):
+        return self.fs.cat_file(address)
+
+    def delete(self, address):
+        self.fs.rm(address)
 
     def copy(self, source, target):
         self.fs.copy(source, target)
@@ -310,6 +439,12 @@ class Library(Interface):
 
     def create(self, address, data):
         self.call("write", address, data, if_absent=True)
+
+    def read(self, address):
+        return self.call("read", address)
+
+    def delete(self, address):
+        self.call("remove", address)
 
     def copy(self, source, target):
         project, path = target.split("/", 1)
