@@ -100,6 +100,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Asking first](asking-first.md): before a command erases, empties or replaces, and units that people misread
 - [A person's devices](devices.md): keys that prove whose they are, and what a recovery does to them
 - [Grants](grants.md): rights that end, one folder for a guest whose answers are countersigned, and links
+- [A lab's site](a-labs-site.md): signing in, links in a browser, and 300 people at once
 - [Rights that end](rights-that-end.md): a recovery key that can only add an owner, and a new key after a revocation
 - [Private projects](private-projects.md): keys that no server vouches for, and the attack on the design
 - [S3 as tools expect it](s3-as-tools-expect-it.md): why rclone was slow, and who pays for an MD5

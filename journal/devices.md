@@ -1,7 +1,7 @@
 # A person's devices
 
 **Decided:** a person is named by her first key, and adds others by a chain of signatures that each ring checks (rule W27). A plain project's rights go by the person, and a private one's by the device.
-**Status:** holds. Sign-in, grants and links are still to be built on it. **Code:** `proof/src/cluster/device.rs`, `proof/src/state/keys.rs`, `execution/src/devices.rs`, `keel/src/devices.rs`.
+**Status:** holds. **Code:** `proof/src/cluster/device.rs`, `proof/src/state/keys.rs`, `execution/src/devices.rs`, `keel/src/devices.rs`.
 
 **The problem.** A user was one key. A second machine needed a copy of it, so revoking a lost laptop shut out every machine, and each of her projects then needed an order or a new `share`.
 
@@ -46,7 +46,5 @@ The study had her group end each device. A revocation does the same with one ent
 
 ## Next
 
-- **A site's keys.** One order must end all the devices that a site holds. Give `KnownDevice` the site's key, and have `acts_as` look that up too.
 - **A new device from the administrators,** after a thief has ended all of hers. Today that takes `revoke` and `set-owner`.
 - **Shares of a server's time** still go by key, so a person with 16 devices has 16 shares of her sponsor's.
-- **The site** shows a device's saves as hers, and has no page for devices yet.
