@@ -137,9 +137,7 @@ impl Execution {
             (is_live(latest.as_ref()) || counts_versions) && holds(condition, latest.as_ref());
         let Some(latest) = latest.filter(|_| would_replace) else { return Ok(true) };
         let age = self.timeline.latest_since(latest.time, self.time).since(latest.time);
-        Ok(grant.link.is_none()
-            && age < OWN_FOR
-            && self.state.person_of(&latest.author)? == self.member_behind(request)?)
+        Ok(grant.link.is_none() && age < OWN_FOR && latest.author == request.author)
     }
 
     /// Refuses so many bytes, if the request's author has a drop box with less room.

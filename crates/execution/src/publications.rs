@@ -23,6 +23,9 @@ use crate::guests::dropped_bytes;
 /// How often a project with publications is looked at.
 const CHECK_PERIOD: Duration = Duration::from_secs(60);
 
+/// A killed command's bundle holds room that nobody can see. A slow one's is staged again, and its bytes are still there.
+const BUNDLE_IDLE: Duration = Duration::from_secs(300);
+
 impl Execution {
     /// The new publication takes the place of its author's others in that folder, which a killed command may have left.
     pub(crate) fn begin_publication(&mut self, id: RequestId, request: &Request) -> Step {
@@ -183,7 +186,10 @@ impl Execution {
 
     pub(crate) fn end_idle_publications(&mut self, project: ProjectId) -> Result<(), MissingNode> {
         let (mut ledger, now) = (self.ledger(project)?, self.steady_time());
-        self.end_publications(project, &mut ledger, |it| it.touched + PUBLICATION_IDLE <= now)?;
+        self.end_publications(project, &mut ledger, |it| {
+            let idle = if is_bundle(it.id) { BUNDLE_IDLE } else { PUBLICATION_IDLE };
+            it.touched + idle <= now
+        })?;
         ledger.is_publishing = !self.state.publications(project)?.is_empty();
         self.ledgers.insert(project, ledger);
         if ledger.is_publishing { self.queue_check_of_publications(project) } else { Ok(()) }

@@ -5,11 +5,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use keel_client::{Bundle, Certified, Class, Error, User};
+use futures_util::{StreamExt, stream};
+use keel_client::{Bundle, Certified, Class, Error, Pick, Recency, User};
 use keel_proof::{Outcome, Refusal, RequestId};
 use tokio::sync::watch::Sender;
+use tokio::time::sleep;
 
 use crate::order::Place;
 use crate::turns::{Line, Need, Staging, Turn, Waits};
@@ -18,8 +21,10 @@ use crate::{Done, Remote, keel_cause, run_jobs};
 /// The most jobs in one bundle. Every project of the ring waits while it is published.
 const BUNDLED: usize = 10_000;
 
-/// How often a bundle is staged, if others' writes keep ending it.
-const TRIES: usize = 4;
+/// How often a bundle is staged before the pass fails, if others' writes keep ending it.
+const TRIES: u32 = 7;
+
+const STATS_AT_ONCE: usize = 64;
 
 pub struct Job<T> {
     pub place: Place,
@@ -84,15 +89,17 @@ impl<W: Worker> Pass<'_, W> {
         let repeats = Cell::new(0);
         while !jobs.is_empty() {
             let (part, later) = jobs.split_at(most.min(jobs.len()));
-            let tried =
-                if tries < TRIES { Box::pin(self.try_bundle(part, &repeats)).await } else { Tried::Unfit };
-            let given_up = match tried {
+            let began = Instant::now();
+            let given_up = match Box::pin(self.try_bundle(part, &repeats, TRIES - tries)).await {
                 Tried::Ended(results) => {
                     let given_up = part.len() - results.len();
                     results.into_iter().for_each(take);
                     given_up
                 }
                 Tried::Overtaken => {
+                    // A crowd of copies would otherwise go on ending each other's bundles.
+                    let share = f64::from(keel_net::entropy().0[0]) / 255.0;
+                    sleep(began.elapsed().min(Duration::from_secs(1)).mul_f64(share) * (1 << tries)).await;
                     tries += 1;
                     continue;
                 }
@@ -139,7 +146,12 @@ impl<W: Worker> Pass<'_, W> {
         result
     }
 
-    async fn try_bundle(&self, jobs: &[Job<W::Task>], repeats: &Cell<usize>) -> Tried<W::Note> {
+    async fn try_bundle(
+        &self,
+        jobs: &[Job<W::Task>],
+        repeats: &Cell<usize>,
+        tries_left: u32,
+    ) -> Tried<W::Note> {
         let folder = folder_of(jobs).filter(|_| jobs.len() > 1 && !self.line.borrow().is_stopped());
         let Some((bundle, folder)) = folder.and_then(|it| self.user.bundle(&it.key()).zip(Some(it))) else {
             return Tried::Unfit;
@@ -174,7 +186,15 @@ impl<W: Worker> Pass<'_, W> {
             // It ends by itself otherwise.
             _ = bundle.abandon().await;
         }
-        if let Some(other_way) = errors().find_map(|error| way_around(error, jobs)).filter(|_| !is_cut_off) {
+        let other_way = match errors().find_map(refusal_of_a_bundle).filter(|_| !is_cut_off) {
+            Some(Refusal::Overtaken | Refusal::Outdated) if tries_left > 1 => Some(Tried::Overtaken),
+            Some(Refusal::TooMuchToPublish) => Some(Tried::TooLarge),
+            Some(Refusal::SpansRings) => Some(Tried::Unfit),
+            // What is staged counts in full, beside all that it will replace.
+            Some(Refusal::Quota) if self.replaces_a_file(jobs).await => Some(Tried::Unfit),
+            _ => None,
+        };
+        if let Some(other_way) = other_way {
             repeats.update(|repeats| repeats + results.len());
             return other_way;
         }
@@ -184,6 +204,15 @@ impl<W: Worker> Pass<'_, W> {
             *first = Err(failure);
         }
         Tried::Ended(results)
+    }
+
+    async fn replaces_a_file(&self, jobs: &[Job<W::Task>]) -> bool {
+        let keys = jobs.iter().filter(|job| job.may_replace).flat_map(|job| &job.to).map(Remote::key);
+        let looks = stream::iter(Vec::from_iter(keys)).map(async |key| {
+            let latest = self.user.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await;
+            latest.is_ok_and(|latest| latest.value.is_some_and(|version| version.content.is_some()))
+        });
+        looks.buffer_unordered(STATS_AT_ONCE).any(async |is_live| is_live).await
     }
 
     /// Stages each job. Once all have sent their requests, it also asks for the bundle to be published, which saves a round
@@ -247,15 +276,13 @@ fn folder_of<T>(jobs: &[Job<T>]) -> Option<Remote> {
     Some(Remote { address: first.address.with_path(folder), ..*first })
 }
 
-/// `None` unless the error came only of sending these jobs as one bundle.
-fn way_around<T, Note>(error: &anyhow::Error, jobs: &[Job<T>]) -> Option<Tried<Note>> {
-    let Some(Error::Refused(refusal)) = keel_cause(error) else { return None };
-    match refusal {
-        Refusal::Overtaken | Refusal::Outdated => Some(Tried::Overtaken),
-        Refusal::TooMuchToPublish => Some(Tried::TooLarge),
-        Refusal::SpansRings => Some(Tried::Unfit),
-        // What is staged counts in full, beside all that it will replace.
-        Refusal::Quota if jobs.iter().any(|job| job.may_replace) => Some(Tried::Unfit),
+/// `None` unless the error may have come only of sending the jobs as one bundle.
+fn refusal_of_a_bundle(error: &anyhow::Error) -> Option<Refusal> {
+    use Refusal::*;
+    match keel_cause(error)? {
+        Error::Refused(refusal @ (Overtaken | Outdated | TooMuchToPublish | SpansRings | Quota)) => {
+            Some(*refusal)
+        }
         _ => None,
     }
 }

@@ -124,3 +124,13 @@ fn u5_a_killed_commands_bundle_gives_its_room_to_the_next() {
     assert_eq!([1, 2].map(|nonce| ring.run(OWNER, file("d/"), publish(OWNER, nonce, 1))), [OVERTAKEN, DONE]);
     assert_eq!(ring.counted().bytes(), 60_000);
 }
+
+#[test]
+fn u5_a_killed_commands_bundle_ends_within_minutes() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.run(OWNER, file("d/a"), bundled(1, 60_000)), number(1));
+    ring.beat(240);
+    assert_eq!(ring.counted().bytes(), 60_000);
+    ring.beat(130);
+    assert_eq!(ring.counted().bytes(), 0);
+}

@@ -3,13 +3,24 @@
 
 use anyhow::Result;
 use keel_client::{Class, Recency};
-use keel_proof::Condition;
+use keel_proof::{Condition, Hash, RequestId};
 
 use super::judge::Action;
 use super::plan::Update;
 use super::record::Agreed;
 use super::{Pair, Plan};
-use crate::{Entry, Listing, Unstorable, keel_cause};
+use crate::{Entry, Listing, Remote, Unstorable, keel_cause};
+
+/// Noted among a name's requests once one has met a conflict. No later try may then take the file for its own.
+pub(super) fn conflict_mark() -> RequestId {
+    RequestId(Hash::of("sync conflict 1", &()))
+}
+
+/// Where today's changes go, of a file that she saved too long ago to replace.
+pub(super) fn dated(to: &Remote) -> Remote {
+    let today = jiff::Timestamp::now().strftime("%F");
+    Remote { address: to.address.with_path(format!("{}.{today}", to.address.path)), ..*to }
+}
 
 impl Pair<'_> {
     /// Whether this error of a listing is a denial to read the destination, to a user who has some right there.
@@ -62,7 +73,10 @@ impl Pair<'_> {
         match record.get(name).and_then(|last| last.destination.version) {
             _ if name.ends_with('/') => Condition::Absent,
             // A save whose answer was lost may have applied. The ring lets her replace only her own.
-            _ if self.options.force || record.sent.since(name).is_some() => Condition::Always,
+            _ if self.options.force => Condition::Always,
+            _ if record.sent.since(name).is_some() && !record.sent.has(name, conflict_mark()) => {
+                Condition::Always
+            }
             Some(number) => Condition::Version(number),
             None => Condition::Absent,
         }

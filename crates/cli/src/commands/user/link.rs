@@ -105,8 +105,17 @@ async fn path_to_read(project: &Project, address: &Address) -> Result<String> {
 }
 
 async fn end(user_ctx: &UserCtx, project: &Project, named: &str) -> Result<()> {
-    let id = named.parse().map_or_else(|_| named.into(), |it: keel::ShareLink| it.key().public().to_string());
-    let mut links = project.share_links().await?;
+    let key = named.parse().ok().map(|link: keel::ShareLink| link.key().public());
+    let id = key.map_or_else(|| named.into(), |key| key.to_string());
+    let mut links = match (project.share_links().await, key) {
+        (Ok(links), _) => links,
+        // The rings that are up can still end it, and the others do when they are back.
+        (Err(error), Some(key)) if error.kind() == keel::ErrorKind::Unavailable => {
+            project.end_link(key).await?;
+            return Err(error.into());
+        }
+        (Err(error), _) => return Err(error.into()),
+    };
     links.retain(|link| id.len() >= ID_DIGITS && link.key.to_string().starts_with(&id));
     let link = match links.as_slice() {
         [link] => link,

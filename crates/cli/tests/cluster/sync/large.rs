@@ -1,7 +1,7 @@
 //! A sync of a large folder with little to do looks only at what has changed, and a guest's at nothing in Keel.
 
 use super::watching::{in_keel, stop, watch};
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, KEEL, eventually, succeeds};
 use crate::projects::Shell;
 
 /// Enough for a bookmark. A sync trusts their stamps only after a few seconds.
@@ -51,6 +51,16 @@ fn a_sync_that_asks_the_feed_does_what_one_that_lists_all_would() {
 }
 
 #[test]
+fn u5_a_copy_that_replaces_nothing_saves_no_part_over_a_quota() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel project create small --quota 1MB; echo 1 | keel cp - keel://small/d/other");
+    shell.script("mkdir job; for n in 1 2 3 4 5 6 7 8; do head -c 200000 /dev/urandom > job/$n; done");
+    shell.fails("cp -r job/ keel://small/d/", 6, "over its quota");
+    assert_eq!(shell.run("ls -r keel://small"), "d/other\n");
+}
+
+#[test]
 fn whoever_may_only_add_syncs_by_her_record() {
     let cluster = Cluster::start();
     let owner = Shell::new(&cluster);
@@ -71,7 +81,38 @@ fn whoever_may_only_add_syncs_by_her_record() {
     assert_eq!(stop(up), Some(0));
     guest.script("echo mine > a/run/taken; touch a/finished");
     guest.fails("sync a keel://demo/raw", 4, "held back");
+    // GS8: the ring would let her replace this one, which another of her folders has sent.
+    guest.script("mkdir other; echo rival > other/four");
+    for _ in 0..2 {
+        guest.fails("sync other keel://demo/raw", 4, "conflict");
+    }
+    assert_eq!(owner.run("cat keel://demo/raw/four"), "3\n");
     let all = "raw/done raw/four raw/large raw/run/five raw/run/one raw/run/taken raw/run/three";
     assert_eq!(Vec::from_iter(owner.run("ls -r keel://demo/raw").lines()).join(" "), all);
     assert_eq!(owner.run("cat keel://demo/raw/run/taken"), "theirs\n");
+}
+
+/// GS9.
+#[test]
+fn an_instrument_goes_on_after_a_quiet_day() {
+    let folder = tempfile::tempdir().unwrap();
+    let on_day = |offset: &str, script: &str| {
+        let mut demo = std::process::Command::new("faketime");
+        demo.args(["-m", "-f", offset, KEEL, "demo", "--dir", "demo", "--", "sh", "-ec", script]);
+        demo.envs([("FAKETIME_DONT_FAKE_MONOTONIC", "1"), ("NO_FAKE_STAT", "1"), ("K", KEEL)]);
+        succeeds(demo.current_dir(folder.path()))
+    };
+    let sync = "KEEL_HOME=scope $K sync out keel://demo/raw/";
+    let friday = format!(
+        "$K admin invite scope --yes; KEEL_HOME=scope $K login scope.invite
+         $K share keel://demo/raw/ scope --right add; mkdir out; echo friday > out/log; {sync}"
+    );
+    on_day("+0d", &friday);
+    let monday = format!(
+        "echo monday >> out/log; echo 2 > out/run; {sync}; echo later >> out/log; {sync}
+         $K cp -r keel://demo/raw got; cat got/log got/log.* got/run > all"
+    );
+    on_day("+3d", &monday);
+    let all = std::fs::read_to_string(folder.path().join("all")).unwrap();
+    assert_eq!(all, "friday\nfriday\nmonday\nlater\n2\n");
 }

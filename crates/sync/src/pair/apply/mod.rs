@@ -11,8 +11,9 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Attributes, Class, Error, Kind, User, WHOLE, printable};
 use keel_proof::content::Content;
-use keel_proof::{Condition, Metadata, Op, RequestId};
+use keel_proof::{Condition, Metadata, Op, Refusal, RequestId};
 
+use super::adding::{conflict_mark, dated};
 use super::judge::Action;
 use super::plan::{AT_ONCE, Plan, Removal, Update};
 use super::record::{Agreed, fetch_of};
@@ -29,7 +30,7 @@ use crate::upload::Ready;
 use crate::{
     Conflict, Copied, Done, Entry, Expect, LinkRule, LocalChange, LocalPath, Remote, Source, Stored,
 };
-use crate::{UntrustedLink, on_disk, run_jobs};
+use crate::{UntrustedLink, keel_cause, on_disk, run_jobs};
 
 pub struct Applier<'a> {
     pub pair: &'a Pair<'a>,
@@ -284,12 +285,34 @@ impl Applier<'_> {
     }
 
     async fn update_in_keel(&self, update: &Update, to: &Remote, turn: &Turn) -> Result<Copied> {
+        if self.pair.may_only_add {
+            return Box::pin(self.add(update, to, turn)).await;
+        }
+        self.save(update, to, self.condition(update.old.as_ref()), turn).await
+    }
+
+    async fn add(&self, update: &Update, to: &Remote, turn: &Turn) -> Result<Copied> {
+        let name = &update.name;
+        let error = match self.save(update, to, self.pair.condition_to_add(name), turn).await {
+            Ok(copied) => return Ok(copied),
+            Err(error) => error,
+        };
+        let last = self.pair.record.borrow().get(name).filter(|_| !update.source.is_folder());
+        match (keel_cause(&error), last) {
+            (Some(Error::Conflict { .. }), _) => self.note_sent(name, conflict_mark()).await?,
+            (Some(Error::Refused(Refusal::Denied)), Some(last)) => {
+                let mut copied = self.save(update, &dated(to), Condition::Always, turn).await?;
+                copied.destination.version = last.destination.version;
+                return Ok(copied);
+            }
+            _ => {}
+        }
+        Err(error)
+    }
+
+    async fn save(&self, update: &Update, to: &Remote, condition: Condition, turn: &Turn) -> Result<Copied> {
         let ready = self.ready(update, to).await?;
         let note = |request| self.note_sent(&update.name, request);
-        let condition = match self.pair.may_only_add {
-            true => self.pair.condition_to_add(&update.name),
-            false => self.condition(update.old.as_ref()),
-        };
         let saved = ready.save(self.user(), condition, turn, note).await?;
         Ok(match update.action {
             Action::SetAttributes(content) => {
