@@ -81,3 +81,4 @@ A bundle counts as a move for rule Q5. One that fails still uses up a drop box's
 4. A download could fetch all drafts of one block before it renames any. That shortens the window to the renames.
 5. A mount's refused file (ND4) could be saved in a bundle with all that lies between its two states.
 6. `spec/publishing.py` has no bundles.
+7. The second download into a new folder still adds 186 bytes to its record, so it may list all once more. A check of that never passed, and is not in the tests.

@@ -51,4 +51,5 @@ fn the_outside_checker_catches_doctored_records() {
     succeeds(Command::new("python3").args(["-B", "audit/promise-check/test_checker.py"]));
     succeeds(Command::new("python3").args(["-B", "audit/promise-check/test_features.py"]));
     succeeds(Command::new("python3").args(["-B", "audit/promise-check/test_shortages.py"]));
+    succeeds(Command::new("python3").args(["-B", "audit/promise-check/test_teams.py"]));
 }

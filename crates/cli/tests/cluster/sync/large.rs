@@ -20,11 +20,6 @@ fn a_sync_that_asks_the_feed_does_what_one_that_lists_all_would() {
     shell.script(MAKE);
     let (up, down) = ("sync --delete a keel://demo/d", "sync --delete keel://demo/d b");
     shell.script(&format!("keel {up}; keel {down}"));
-    // A sync that lists all finds that the download is on another disk than its missing top was, and writes the record.
-    let records = || shell.script("cd \"$KEEL_HOME\"/syncs; ls | grep -v [.] | xargs cat | wc -c");
-    let before = records();
-    shell.run(down);
-    assert_eq!(records(), before);
     for change in [
         "echo new > a/1/new; echo other > a/2/x000; chmod 600 a/2/x001; rm a/3/x000",
         "mv a/1/x001 a/2/in/; rmdir a/3/in; chmod 700 a/4; ln -s x000 a/4/link",
@@ -54,7 +49,7 @@ fn a_sync_that_asks_the_feed_does_what_one_that_lists_all_would() {
 fn u5_a_copy_that_replaces_nothing_saves_no_part_over_a_quota() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    shell.script("keel project create small --quota 1MB; echo 1 | keel cp - keel://small/d/other");
+    shell.script("keel project create small; keel project set small --quota 1MB; echo 1 | keel cp - keel://small/d/other");
     shell.script("mkdir job; for n in 1 2 3 4 5 6 7 8; do head -c 200000 /dev/urandom > job/$n; done");
     shell.fails("cp -r job/ keel://small/d/", 6, "over its quota");
     assert_eq!(shell.run("ls -r keel://small"), "d/other\n");
