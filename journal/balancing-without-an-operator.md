@@ -117,3 +117,25 @@ guess at a safe share of one core, and was not tuned.
 - Seats are moved and never swapped. In the model, the busiest primary of a site ended up to 14% above the mean.
 - Rings never merge, and never return to a site that has come back.
 - The leader's seat counts twice. That factor is a guess.
+
+## Periods, time limits and smaller attacks
+
+These are as the manual last gave them.
+
+The lowest rate that a ring has had for three periods is its **lasting** rate. Only that splits a ring or opens a group. For three periods after a decision, members report five times as often.
+The average is believed only as far as it exceeds its usual swing, and so is a gap between two groups.
+A seat's **weight** is its ring's updates and bytes, each as a share of the policy's limit. The updates are averaged over about six periods, and count twice for the home
+member, which leads.
+
+A split that is not done after 5 periods is abandoned. So is a move after 30 periods, plus one second for each 16 MB of the ring. Each
+move of a ring that expires doubles that ring's time to copy, up to one second for each MB.
+
+| a liar tries to | why that fails |
+|---|---|
+| Have a live server replaced | 2f+1 members of the catalog must report the server silent, and the wait starts again whenever f+1 do not. An honest member reports that only if 2f+1 members of one of the server's rings miss its heartbeats too, or see in them that it has been stuck for 10 s, so flooding the server with clients' requests is not enough. Missing votes count only under f+1 leaders who sit in one ring. |
+| Claim to have room, or none | Free space only rules a server out. It never ranks one. A liar can thus refuse seats, which it could do anyway. |
+| Accept seats and never take them, or play dead in turns | Each time, the server gets no seat for twice as long as before, starting from `--rest`. A failed move of several seats is retried one seat at a time, so that no honest server shares the blame. |
+| Forge a decision with the catalog's past keys | The catalog's members show each new epoch to every ring, usually within one period. From then on a proof must lead through that very epoch. |
+| Have a policy signed that names other keys than the catalog's | `keel admin sign` checks them. A ring obeys only a proof that leads through the catalog's committee that it knows, and keeps its size. |
+| Use the policy of past administrators | A proven order's policy must name the last change of administrators, even if the same people signed it. |
+| Pad a proven order, so that a join or the news of a split fits in no request | A proven order takes at most 48 KiB, and holds no epoch that it does not need. |

@@ -68,3 +68,19 @@ The longest fresh read in `sim/tests/attacks/own_member.rs`, where a healthy one
 | `quiet.toml`, and one user floods every server with fresh reads | 17/39; 30/134 | 16/37; 29/**191** |
 
 A fresh read of a file of up to 1 MiB now always crosses the member's link and its pacer, even if a secondary has it cached. When a member fails or is crowded, the first rounds of its secondary still have to dial.
+
+## Where a read goes
+
+These are the rules and timers as the manual last gave them.
+
+| a read goes first to | if |
+|---|---|
+| the site's member | it is fresh, or its user saved or made a fresh read in the last 60 ms, and no secondary has shown that header yet (`client/src/core/read/unpushed.rs`) |
+| the site's member | it is small, the site is not the ring's home, and the ring has 64 updates a second (`client/src/core/read/busy.rs`) |
+| a secondary, which runs the round if the read is fresh | the site has no member, or that member fails to answer, or has lately said that it is crowded |
+| a secondary | otherwise |
+
+A member is crowded above 4,000 reads of one ring a second or 8,000 of all, and for a reader whose answer has queued for 100 ms. The client then stays away for 2 s, which doubles up to 32. A fresh read that is late goes to another member, so a faulty member at the reader's site costs one hedge.
+At a site with no member, the ring's first secondary asks for attestations every 40 s, so that no reader waits for its links to open.
+A member pushes blocks to its own site every 50 ms, or at once for a reader who waits, and to a site with no member every 12.5 ms. A secondary with no reader for 10 s gets saves every 500 ms, and its next read waits for the newest header.
+A busy secondary with no child gathers pushes of saves and deletes for up to 250 ms, and executes them together. A read whose answer they could change has them executed first (`reads/src/mirror/gathering.rs`).

@@ -121,3 +121,17 @@ It is not smaller than what it replaced. Named durations went from 490 to 495, a
 | K45 | It is one slow server, and no overload. A transfer must try a second source. |
 | K70, K76 | The wait is a start and a change of view on starved processors. K70's test still fails. |
 | K73, K42, K39, KH20d | They are memory, handshakes, a stolen ring and an owner's many keys. No save queues in any of them. |
+
+## The rate, step by step
+
+| step | rule |
+|---|---|
+| lateness | The time from a save's sending to its certificate, less the network's. The client's stamp shows the part in links and sockets. It counts in full only against its own connection, and each sponsor has one vote on the part that all share. |
+| start | At once in a *surge*, when twice as much is sent as usual. Otherwise after 1.5 s of lateness over the target, which is 160 ms. A ring with no quorum starts none. |
+| share | Each sponsor may have what the heaviest now gets certified in any of the member's rings. That is divided by the number of her heavy users, and by each user's connections. |
+| correction | The share is scaled down, to an eighth at most, while lateness is over the target, and up while it is under. |
+| end | After 1.5 s of prompt saves. A client forgets a word after 10 s, or with its connection. |
+| other projects | A member's highest word holds for the projects that it has not named, in all its rings. So while a connection has any rate, it is told which of its projects have none. |
+| at home | In one ring, a user keeps open what her rates send in half a second beyond the network's time. She retries after 4 s, and then ever more seldom. What has waited leaves gradually when the rate ends. |
+| witnesses | While other saves wait at home, a random quarter have witnesses. If under f+1 members name a rate, each save has one more. |
+| ignoring it | A member refuses a user who holds 1.5 s of her share in its pool. A connection that goes on for 2,000 saves beyond twice the rate is read as an offender's. |

@@ -49,3 +49,12 @@ The median read 10 s after the pause, against 9 ms before it.
 | the site's own secondaries have 16 times the share of others | under 28, and the test passes |
 
 The links were by then 85% used, by half as many pulls again as the load needs. 94 ms is a round trip: each secondary had given up on its own member, which was busy with the others' second tries.
+
+## The classes and their rates
+
+| class | is sent |
+|---|---|
+| votes, heartbeats and pushes | at once |
+| proposals | at a rate that grows while it is in use, and falls just below what is delivered when a queue of 15 ms stands. If other traffic keeps that queue, blocks get larger, since each costs votes and proofs. |
+| answers to reads | in the room that is left: their rate falls at a queue of 10 ms, to no less than 10 Mbit/s, or a quarter of what proposals have had. The site's own secondaries go first. |
+| large files and copies, to other servers | at once until the link is found full, and then in what answers leave: at least a quarter of that room, two thirds of its best rate, or 50 Mbit/s |

@@ -107,3 +107,12 @@ We did not find the rest.
 - The padding and the secret table that hide chunk boundaries have no proof, and nobody outside has reviewed any of this.
 - A file of 65,345 to 65,536 bytes no longer rides in its batch once encrypted, so its save takes a large file's extra round trip.
 - Keys are not erased from memory after use. The profile's own key is on the disk beside them.
+
+## Mending a keyring after a loss
+
+A client refuses to save if the keyring lacks an entry that it has seen. That can follow a recovery of the ring that lost its last updates. Then an owner repeats the lost `share` and `unshare` commands, by key.
+The first of them appends the lost entries again, and takes the rights of those whom they removed. It adds no entry if one of those says the same. If no other ring has those entries, an owner who saw them must go first: a new entry forks the log, and those who saw the lost ones must then run `keel project forget`, and accept the project again.
+
+Each later ring of a split project keeps a copy of the entries, and a file is saved only once its ring has the entry with its key. A reader looks in the copies for a key that the first ring lacks.
+Once the first ring has been recovered, `share` and `unshare` read every copy before they append, and so need every ring.
+An owner's `keel accept-loss` puts back the entries that she has seen, and lowers again the rights that she had lowered. If the log has forked, it removes the same members on the other branch. If she has lost her owner's right too, it fails, and names them. Nobody encrypts after such a recovery until an owner has confirmed the members, under a new key (rule W24).

@@ -165,3 +165,26 @@ That is the fault of [a leader on a full link](a-leader-on-a-full-link.md) again
   frames of 8 MiB can so take a small secondary past its setting.
 - Reads that wait for a round or a header share 16,384 places in each ring, whoever sent them.
 - Budgets for frames are for each server, so many dishonest servers together can pass a small secondary's memory setting.
+
+## How each resource is shared
+
+These are the limits as the manual last gave them.
+
+| what is shared | how | where |
+|---|---|---|
+| a machine's thread | Accounts take turns by the time that their messages took. Servers go before clients. Saves' stamps show how late they come, for [the rate](../docs/inside/leaders.md#the-rate). | `machine/src/inbound/queue.rs`, `machine/src/inbound/stamps.rs` |
+| an account's turns there | Once its queue is 40 ms long, its newest read goes first. A read or a save is dropped after the time that it names. | `machine/src/backlog.rs` |
+| reading and writing sockets | Accounts take turns by the time that their connections took. That may include a wait for a core, so it is capped, and fades as others are served. All clients together get from 1.25 to 5 ms of a pass, by the tick. As a primary's own work in a pass grows past 3 ms, so do all budgets, up to ten times. On a primary, clients' time does not lengthen the tick. Handshakes have a thread of their own, and connections are accepted no faster than it works. | `machine/src/inbound/turns.rs` |
+| an account's allowance | Its connections wait in one line, each with one message, and are not read meanwhile. | `machine/src/inbound/waiting.rs` |
+| checking signatures | Servers and clients take turns. The signatures of strangers, and for a minute those of a sponsor whose user sent a bad one, are checked apart. | `server/src/checks.rs` |
+| places for handshakes | The address with the most unfinished handshakes loses its oldest. A handshake under 400 ms old is dropped only for an address that has fewer. The first 16 of a listed server's address do not count. | `net/src/accept/handshakes.rs` |
+| a primary's link | Answers to reads slow down while votes queue on the link. Accounts take turns by the size of their answers. | `reads/src/serve/answers.rs` |
+| memory for frames | Each account has a budget, drawn on as bytes arrive, and again for what the decoded message takes. All secondaries also share one, and so do all users. When that is used up, each user may still send one save or chunk at a time. | `net/src/accept/arriving.rs` |
+| memory for replies | A sponsor whose users hold little of that memory can always queue a whole answer. | `net/src/outbox.rs` |
+| places for connections | An account that holds a third of the places loses its oldest connection. When the table is full, the largest holder loses one. | `net/src/accept/clients.rs` |
+| places for reads that wait | Once a ring's 16,384 are taken, each user and each sponsor has a few more. | `reads/src/serve/reserve.rs` |
+
+Strangers together get 200 ms of processor time a second, and so do the first cheap messages of new connections. A client's
+connection that sends something invalid, or a server that does so over 100 times a second, gets 10 ms a second until it
+has behaved for 10 s. No message is charged more than 100 ms for its handling, so a pause of the server leaves no debt. A known user has no limit on reading or changing files, and all users of one sponsor, like the sponsor, may send each server 100 kB a second of
+other requests, such as changes of rights.

@@ -4,7 +4,7 @@
 #   size.sh FILES [ROW...]    rows: built restart away wipe drain waits listing unchanged bulk split projects secondary, which are the
 #                             default, and calibration
 #
-# Each row gets a new cluster, with the files that its target names or with FILES, whichever is less. docs/inside/lab.md has more.
+# Each row gets a new cluster, with the files that its target names or with FILES, whichever is less. details.md has more.
 # It needs root, cgroup v1, XFS, GNU time, curl and strace, and keel and keel-lab on PATH.
 # shellcheck disable=SC2317
 set -u
