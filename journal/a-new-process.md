@@ -69,3 +69,9 @@ The client sends them in turn, and by P71 the part and the completion each need 
 | with the signed request inside the id, for any gateway to send | A request expires after about a minute, and a first part may come later. |
 | with the headers inside the id, for any gateway to sign | The ring must tell an upload that ended from one that never began, which is the stored mark above. |
 | once a quorum holds the request, before it is ordered | That takes one round trip, so the sum is 4.0. |
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **X3.** A client that sends an errand also asks every member itself.

@@ -69,3 +69,9 @@ On a busy machine, a new secondary of a forged ring with 4 million files answere
 3. A child ring still has its parent's ranking. Its own needs the new keeper to hear of it from the catalog. Each ring's chunks still go to one secondary, so misses with 24 secondaries a site were not measured.
 4. A search for erased content drops each cached chunk whose version is in no node that the cache holds. A large, old file in a huge ring is then fetched again.
 5. Fetched nodes are not checked against their places. Walks skip those that do not fit, and a scan refuses an empty leaf. But a ring whose keys are stolen may still make a secondary's replay panic. Nobody has tried.
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **Q10.** Whoever copies a keeper's state in a recovery finds the older nodes on its own disk.

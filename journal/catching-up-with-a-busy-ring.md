@@ -59,3 +59,9 @@ Two runs used real processes, under `keel demo` on a crowded machine. No save fa
   does not vote. Not fetching what the leader is still sending would mend that, but would let a lying leader hold a member back. Not built.
 - **A copy that is slower than the ring.** A copy must end within the blocks that peers keep: 15 s, or less above about 5,000 saves a second. If it never does, the member still copies
   again and again, and its disk still grows.
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **H4.** A chain is fetched from the top down, keeping for certain only each block's hash and parent, and then again from the bottom up for the blocks that found no room.

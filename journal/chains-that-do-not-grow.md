@@ -59,3 +59,10 @@ The warning and the refusal to split at half a frame, the warning to renew a pol
 The plain cure for KH1a was a message with the catalog's proof of the layout. But then any client with the keys of a past epoch of the catalog could give a server a false one.
 So `recover` asks the survivors which primaries they know, and has the administrators introduce the rest, with the order that `add` uses while the catalog is down. That is one more file to sign, and only in this case.
 The test's recovery took about 15 s. It once missed its 30 s on a machine with a load of 400, just after every member had all its content.
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **E7.** The anchor never moves back, so it costs a ring at most one epoch for each of the catalog's.
+- **E8.** A liar could always send only the start of a chain, so no other rule depends on pages.

@@ -69,3 +69,9 @@ The first exhaustive model did not have this rule. `spec/model.py` now does.
 
 It is the log's first record, and is written again at each checkpoint. There is then no way to lose the votes and
 keep the key, and replacing the key is plain protocol logic that the simulator runs.
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **H1.** Views that prepare and never commit can still lengthen the chain, which is why a leader that is far past the last certificate proposes only one block.

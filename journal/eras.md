@@ -35,3 +35,9 @@ A number of another era, at a count that has since expired, is called "gone" tho
 - The trial had made `saved()` in the tests return only the count. That would have hidden the eras from every test of conditions, so each of about 45 comparisons was changed instead.
 - One test of splits read every number from 1 to the latest. After a recovery that is a billion reads, and it ran the machine out of memory. Users' scripts can do the same, so the command's page warns of it.
 - The catalog was first left without eras, since the administrators' generation was a version number. It is now the count.
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **T2.** Numbers stay below 2⁵³ for 17 years from the founding.

@@ -147,3 +147,17 @@ the figure of 2 s was wrong.
 - An open pack is not rewritten, so up to 128 MiB of waste waits for each part. That shows with little live data: the third
   run ended with 160 MiB of packs for 47 MiB.
 - A download of a version that expires meanwhile may fail. It never gives wrong bytes.
+
+## What no rule on time can give
+
+This is the limit of rule H5. Compare two runs. In one, the cluster is off for a year. In the other, it restarts at once with all its clocks a year ahead. The ring has the same inputs in both for as long as the clocks stay wrong, and certifies the same headers.
+
+- A version of a day's true age must stay in the second run, and one of a year's must go in the first. So any rule that makes up for an outage after some time erases versions early if the clocks are wrong for that time. H5 keeps them.
+- A year on, a reader with no floor is shown one of those headers by a secondary, and cannot reach the members. In the first run the header is seconds old, and a plain read must succeed. In the second it is a year old. The reader has the same
+  bytes and the same clock in both. So no plain read can be sure of a header's age beyond the error of the clocks that stamped it. A fresh read can, and so can a floor or an announcement from after the error (H7).
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **H6.** A jump of the clock may be right, as after a suspension, which is why a member stops doubting it once its rings have moved on too.

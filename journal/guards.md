@@ -79,3 +79,9 @@ The calls that remain over 00a1d654's are lookups of files, which MT3 needs. Wha
 **S3's upload of one part** is three calls that each wait for a certificate, so 4.5 is its floor. To reach 3.3, `CreateMultipartUpload` must answer without the ring: the id would be a signed `BeginUpload`, and the first part would follow it by X6. A denial would then show only at the first part, and `ListMultipartUploads` at another gateway could lack the upload.
 
 **`publish`** is three updates in turn. Its last could follow the stagings by X6, but a publication cannot see what was staged in its own block.
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **X8.** An update may exempt names from keeping to a tree, so that a copy keeps a pair from S3 and makes no other.

@@ -52,3 +52,9 @@ The first nine waits are as before, but an honest server earns a doubling back i
 A fork across views needs f+1 members who committed a header and then signed a view change with a lower lock. Those two statements are now
 evidence, as two votes are. A member checks each new view against its last certificate. If it never saw the view begin, it shows that
 certificate's votes to those who did. Nobody stores old certificates or view changes for this, so a fork that is hidden long enough names nobody.
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **E1.** This cannot protect a member that is behind the end of an epoch from 2f+1 of that epoch's keys. Take a run in which the epoch goes on, and those members do certify some block, and one in which the epoch has ended and a thief signs the same votes. Until a message about the handover arrives, the member has the same inputs in both, and in the first it must make the block final. Waiting for more replies does not help if the thief has those servers' identity keys too, since he then speaks for a quorum and the rest may be down. Only erasing the keys does (E4).

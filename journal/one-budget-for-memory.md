@@ -105,3 +105,9 @@ A run of 100 minutes on an earlier build had failed, with 145 MiB and a rise of 
 - The index's filters take 2.5 bytes for each chunk, and a round of the map's collector 8 bytes for each live node. The caches give way to them, so 128 MiB suffices for about ten million files, by arithmetic.
 - A ring's 96 MiB of requests and a leader's 128 MiB of blocks are still constants, and a primary decodes any frame: see [G2](bugs/G2.md).
 - A secondary followed on while its checkpoint was late, until [K116-memory](bugs/K116-memory.md).
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **X5.** The nodes of updates that no checkpoint has stored are only in memory. So their number follows `memory_bytes`: 163,840 by default, and at most 400,000. In a large map each takes more, so the bound is also half of that memory, at the size of the last checkpoint's updates.

@@ -80,3 +80,9 @@ A benchmark of 12 s cannot wait for a cluster to spread. So the lab founds its p
 4. Several primaries on one disk each report all its free space.
 5. A drained server is excepted by signing the policy, so `drain` in a cluster of several groups now asks for one more order.
 6. K36, K37's lying joiner and KR88 are open.
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **S8.** A ring samples every 32nd update, and keeps the last 96 of those.

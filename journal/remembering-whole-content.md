@@ -41,3 +41,9 @@ It rests for an hour, and another for every 4 million versions, which keeps an i
 | a drain of 500,000 files, in a ring of seven | 288.5 s, or 9.7 times its copy | 36.4 s, or 1.09 times |
 
 **A wrong guess** was that the walk at a start checked only content. It also showed that the map was whole: see [CU1](bugs/CU1.md).
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **X10.** The comparison of every version with its chunks also goes on as an audit, which keeps its place.

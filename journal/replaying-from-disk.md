@@ -61,3 +61,9 @@ The wait is 2 s for each dead source in each of two rounds, and thousands of chu
 ## The simulator
 
 By default its members keep blocks only until the next checkpoint, so that the older scenarios still make the copies that they were written for. Three storms in seven keep the hour.
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **R7.** Members keep final blocks on disk for an hour, or up to a day while some server is catching up, in a 64th of the disk and 16 GiB at most.

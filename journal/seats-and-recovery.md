@@ -138,3 +138,10 @@ In the lab, once each: `quiet.toml` at half load, in a development build, on a m
   not shown. The copy was also far too small to meet its pace for long.
 - **SIGTERM to a leader.** It exited within 1 s. The longest stall around it was 306 ms, and the worst save's excess 128 ms.
   Some reads were 1.1 s late. We did not find out why; secondaries do lose their parent without warning.
+
+## Beside the protocol's rules
+
+The protocol leaves out these reasons and details, which still hold.
+
+- **E3.** The listing in a member's own state can be old but not false, and after a recovery the member may need a server that only that lists to finish R1.
+- **M1.** A joiner's state counts as recent within 3 s and 9 s, so that no stamps that H3 lets through keep it out.

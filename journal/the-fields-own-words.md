@@ -50,3 +50,48 @@ Only reading every file found those.
 
 **Words that still have two meanings.** A *member* of a ring, and of a group or project. A *child* ring, and a follower's child. To *hold* a block, and a read or request that is held back. A *ticket* for a sync, for a request, and in an invitation.
 To *prepare* a header, and the client's `prepare`, which signs an update. The two meanings seldom meet in one file.
+
+## The terms in PBFT and in the code
+
+| term | in PBFT | in the code |
+|---|---|---|
+| ring | the replicated service | `RingId` |
+| member | replica | `Member`; its state machine is a `Replica` |
+| leader | primary | |
+| view | view | |
+| update | operation | `Op`; with its content, `Update` |
+| request | request | `Request`; with its receipts, `Entry` |
+| outcome | reply | `Outcome` |
+| key | | `Key` |
+| content | | `Content` |
+| state | service state | |
+| header | digest | |
+| block | | with its content, `FullBlock` |
+| height | sequence number | |
+| to hold a block | | `BlockTree::holds` |
+| candidate | | `BlockTree::candidates` |
+| orphan | | `Orphan` |
+| prepared | `prepared` | the proof is a `QuorumCert` |
+| certificate | `committed-local` | `Certificate` |
+| final | committed | |
+| tip | | `VoteState::tip` |
+| lock | the set P | `Pbft::lock` |
+| base | the set O | |
+| statement | | `Statement`; what it says is its `Claim` |
+| batch signature | | `BatchSignature` |
+| vote log | message log | `wal/`, `keel_store::log` |
+| heartbeat | | `Heartbeat`, `Progress` |
+| witness | | `Intent::Witness` |
+| snapshot | stable checkpoint | `Snapshot` |
+| mirror | | `Mirror` |
+| follower | | `Parent`, `Feed` |
+| fresh read | | `Recency::Fresh` |
+| delegation | | `Delegation` |
+| floor | | its term and height are a `Mark` |
+| epoch change | | `EpochChange`, `EpochChain` |
+| order | | `Order` |
+| proven order | | `ProvenOrder` |
+| provisional | | `Committee::is_provisional` |
+| reservation | a ballot, in Paxos | `Reservation` |
+| watermark | | `Watermark` |
+| joiner, leaver | | `MemberChange` |

@@ -55,3 +55,67 @@ Reading the types for the page showed that a new field had made them recursive: 
 
 Rare events were strings. Turning them into an enum showed that one test had long been watching for an event that no code emitted any more, so half of its assertion could not fail.
 It now counts the changes of leader.
+
+## Each departure from PBFT
+
+A "§" is a section of the paper.
+
+| | PBFT | Keel | why |
+|---|---|---|---|
+| what is ordered | requests, in independent numbered slots (§4.2) | blocks that each name their parent, up to 256 in flight | One certificate or lock stands for all that came before. |
+| sending a request | to the primary, and after a timeout to all (§4.1) | to the leader and a witness, and to one more member at each retry | A leader cannot tell which requests it may ignore, and retries do not flood a full link. |
+| large requests | ordered by their digest, like any other (§4.2) | need 2f+1 receipts before they can be ordered (X2) | An upload never holds up ordering. |
+| execution | after the commit, or tentatively once prepared (§4.2, §5.1) | before the prepare vote (H2) | The commit votes certify the result, with no further round. |
+| the proposal | signed, and counts as the primary's vote; prepared takes 2f more (§4.2) | unsigned; the leader votes like any member, and prepared takes 2f+1 | The proposal does not wait for a signature or a sync. |
+| one vote for each slot | no second digest for a view and number (§4.2) | one chain for each view (P1), which a member may rejoin (P2) | A vote also covers the header's ancestors. |
+| committing | needs the pre-prepare (§4.2) | needs the block, from any source (C1) | A member that the leader starves can still vote. |
+| becoming final | 2f+1 commits in the replica's present view, for each slot in turn (§4.2) | a certificate from any view, for the block or any descendant (C3) | Lost votes need no repair. |
+| water marks | a window above the last stable checkpoint (§4.3) | 512 heights above the newest certificate, the lock or the epoch's start (H1) | There are no checkpoint rounds, and views can prepare without committing. |
+| authentication | MACs in the normal case (§5.2) | signatures, in batches (D1, D2) | Untrusted caches must be able to show the votes to others. |
+| the reply | f+1 matching replies (§4.1) | one certificate and a Merkle proof, from anyone | The same proof serves later readers. |
+| at most once | one request at a time from each client, by timestamp (§4.1) | outcomes in the state, by hash and expiry (X1) | A user has many requests in flight, from many machines. |
+| checkpoints | a round of their own, which moves the water marks (§4.3) | none: each certificate proves a state, and each member writes its own to disk when it likes | Every header names its state. |
+| catching up | fetches a stable checkpoint's state, and missing messages (§4.3, §4.4) | fetches blocks by hash or by range, or a certified state from anyone | Every block and state proves itself. |
+| an idle service | sends nothing | certifies an empty block each second. A ring with no project does so every four, unless a member has just started or an operator asks for its status. | A reader can tell an idle ring from a stale answer. |
+| leaving a view | on the replica's own timer (§4.4) | on 2f+1 complaints, voting until then (V1) | One member's bad link does not take it out of the ring. |
+| the next view | v+1, with a doubling timeout (§4.5.2) | any later view, to skip unfit leaders or to return home. Deadlines follow the measured delay, and grow by a step for each f+1 failed views. | See [Leaders and load](../docs/inside/leaders.md#who-leads-next). Neither has a cap, so progress needs no known bound on delay. Doubling would let f liars prolong an outage many times over. |
+| a slow leader | stays while it beats the timeout | is timed against what the network costs, and the delay that the members measure | See [Leaders and load](../docs/inside/leaders.md). |
+| VIEW-CHANGE | a checkpoint, and each prepared request since (§4.4) | one lock (V2) | The lock's ancestors come with it. |
+| NEW-VIEW | proposes each open slot again, or a null request (§4.4) | names one base, and proposes nothing again but a handover (V3, E2) | The first new certificate makes the base final. |
+| a new leader's missing requests | fetched after the view begins (§4.4) | it counts a VIEW-CHANGE only once it holds the lock's block (V4) | It must execute the base before it can propose. |
+| an epoch's first view | view 0, once | carries on from the handover's view, with no NEW-VIEW | The handover is the base, and a deposed leader does not come back. |
+| joining a view | by its NEW-VIEW | also by a header that was prepared in it (P2) | A member that was away needs no old message. |
+| read-only requests | 2f+1 matching replies (§5.1) | any server's certified answer, above the floor (Q2); or a fresh read (Q3, Q4) | Reads scale with the caches, and a fresh read does not fail when it meets a write. |
+| time | the primary proposes a value, and the backups check it (§4.6) | the same, within 3 s (H3). So progress needs clocks that agree, which PBFT's own does not. | Requests, receipts and old versions expire by this time. |
+| crashes | a replica that loses its memory is faulty | votes are synced (D1), and a lost log costs its key (R1 to R3) | Power cuts and restored backups are ordinary. |
+| membership | fixed | epochs, splits and recovery | Servers come and go, and sites burn. |
+
+## What each model explores
+
+**An exhaustive model,** [spec/model.py](../spec/model.py), explores every behaviour of three honest members and a liar that leads every view and controls the network. It looks for a fork, a
+stale fresh read, a save that a recovery drops, and three kinds of stall. It then removes each of 24 conditions from H4, P1, P2, C1, C2, D1, V2, V3, R3, Q3, Q4, E1, E2, E4, F1 and F3, and requires a counterexample for each.
+
+```sh
+python3 spec/model.py               # 84,476 and 622,328 states; one to two minutes of processor time
+python3 spec/model.py V3-by-view    # prints the run that forks if locks are ranked by height
+python3 spec/model.py F5-complete   # prints the run that loses a save if a handover's epoch is skipped
+```
+
+The model is small: f = 1, three views, and chains of two blocks. It has no messages, clocks, content or splits, and of the next epoch only whether it can save. Reads and recoveries begin between views. It was written
+from this page, and nothing ties it to the Rust.
+
+A second model in that file takes agreement for granted. It has a handover with a joiner, and two recoveries that overlap, reach any of the members, and stop at any step. It removes eight conditions from F1, F4 and F5.
+It has one header in each epoch, no third recovery, and no followers.
+
+[spec/model_restores.py](../spec/model_restores.py) goes beyond f faults. It puts back any disks at any time, and removes seven conditions from R1 and R2. It hands out orders that may lose saves, in any order, and removes four from F6. It recovers from before a handover whose state is lost, with five more conditions of F6, and past a lost change of administrators, with eight of O5. It has no files and no splits, so nothing that is set aside or taken back.
+
+**A model of quotas,** [spec/quota.py](../spec/quota.py), explores three rings under W10 and W12 to W15, with holds, a split, changes of the limit, old certificates and a recovery that loses anything since one.
+It looks for a save past the limit, for room that is lost or made, and for a ring that stays closed. It removes 15 conditions. It has no liars, and no names. [spec/overlaps.py](../spec/overlaps.py) checks W20 on one file, with four weakenings.
+
+[spec/history.py](../spec/history.py) checks T1 to T5. It builds every tree of headers that four steps can make, from saves, new leaders, splits, restores and recoveries that may lose saves. It compares the client's verdict with the tree, and requires a counterexample for each of 12 weakenings.
+
+[spec/snapshots.py](../spec/snapshots.py) checks the rules of snapshots with four models: one file through six steps, several rings with splits and recoveries, a call that is cut short, and reads at a time across recoveries under ruleset 2. They have 24 weakenings. [spec/publishing.py](../spec/publishing.py) checks U1 to U4, with six.
+
+[spec/epochs.py](../spec/epochs.py) checks E6 to E8 against a thief who has one ring's keys, with ten weakenings.
+
+[spec/rotation.py](../spec/rotation.py) checks O4, and [spec/reconciliation.py](../spec/reconciliation.py) checks W16 and W17 with two projects and two recoveries from any earlier states. It passes over no ring.
