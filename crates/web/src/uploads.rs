@@ -8,6 +8,7 @@ use std::io;
 use axum::Json;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Query;
+use axum::http::{HeaderMap, header};
 use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
 use keel::{ErrorKind, Keel, Saved, Shown, Version};
@@ -101,7 +102,13 @@ async fn look_up(target: &Target, path: &str) -> keel::Result<Option<Version>> {
 }
 
 /// Saves the request's body. A body that is cut short is an error, and saves nothing.
-pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Result<Json<Receipt>> {
+pub async fn upload(
+    target: Target,
+    Query(seen): Query<Seen>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Receipt>> {
+    require_a_whole_file(&headers)?;
     let _room = room_for(body.size_hint().upper(), &target.account.turns, &target.account.budget).await;
     match target.project.write_from(target.path(), at_most(body, u64::MAX), seen.condition()).await {
         Ok(saved) => Ok(Json(Receipt::of(target.keel(), &saved))),
@@ -121,6 +128,14 @@ async fn save(target: &Target, file: &SmallFile) -> Receipt {
         Ok(saved) => Receipt::of(target.keel(), &saved),
         Err(error) => Box::pin(target.explain(&path, error)).await.into(),
     }
+}
+
+/// `curl -C` resumes an upload by sending only its rest.
+pub fn require_a_whole_file(headers: &HeaderMap) -> Result<()> {
+    if headers.contains_key(header::CONTENT_RANGE) {
+        return Err(Failure::malformed("an upload cannot be resumed; send the whole file"));
+    }
+    Ok(())
 }
 
 pub async fn room_for(length: Option<u64>, turns: &Turns, budget: &Budget) -> Room {

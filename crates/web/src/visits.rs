@@ -93,7 +93,7 @@ async fn serve(
     Extension(peer): Extension<Peer>,
     request: Request,
 ) -> Response {
-    let wants_a_page = wants_a_page(request.headers()) || request.headers().contains_key("sec-fetch-site");
+    let wants_a_page = wants_a_page(request.headers()) || is_from_a_browser(request.headers());
     let mut response = match visits.serve(peer, request).await {
         Ok(response) => response,
         Err(failure) if wants_a_page => failure.into_response(),
@@ -106,6 +106,11 @@ async fn serve(
 
 fn wants_a_page(headers: &HeaderMap) -> bool {
     headers.get(header::ACCEPT).and_then(|it| it.to_str().ok()).is_some_and(|it| it.contains("text/html"))
+}
+
+/// Browsers send the first only over HTTPS and to loopback, and the second with each change.
+fn is_from_a_browser(headers: &HeaderMap) -> bool {
+    headers.contains_key("sec-fetch-site") || headers.contains_key(header::ORIGIN)
 }
 
 impl Visits {
@@ -143,8 +148,8 @@ impl Visitor<'_> {
     async fn answer(&self, request: &Parts, asked: &Asked, body: Body) -> Result<Response> {
         let wants_a_page = wants_a_page(&request.headers);
         match request.method {
-            Method::PUT => self.take(body, request.headers.contains_key("sec-fetch-site")).await,
-            Method::POST => self.take_many(body).await,
+            Method::PUT => self.take(body, &request.headers).await,
+            Method::POST if is_from_a_browser(&request.headers) => self.take_many(body).await,
             Method::GET if asked.cluster.is_some() => Ok(self.visits.cluster_file.clone().into_response()),
             Method::GET | Method::HEAD if self.grant.right == Right::Add => self.show_box(wants_a_page),
             Method::GET | Method::HEAD if !self.grant.covers_all_of(&self.grant.folder) => {
@@ -154,7 +159,10 @@ impl Visitor<'_> {
                 self.show_folder(asked, wants_a_page).await
             }
             Method::GET | Method::HEAD => self.send(&self.path(), &request.headers).await,
-            _ => Err(Failure::new(StatusCode::METHOD_NOT_ALLOWED, "a link can only read, or add")),
+            _ => Err(Failure::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "a link can only read, or add with PUT, as `curl -T FILE LINK/` does",
+            )),
         }
     }
 
@@ -177,7 +185,14 @@ impl Visitor<'_> {
 
     async fn send(&self, path: &str, headers: &HeaderMap) -> Result<Response> {
         let version = self.project.look_up(path, None).await?.value.filter(|it| it.content.is_some());
-        content::send(&self.project, path, version.ok_or_else(no_such_file)?, headers).await
+        let Some(version) = version else {
+            self.project.require_no_link_above(path).await?;
+            return Err(Failure::new(
+                StatusCode::NOT_FOUND,
+                "there is no such file; a folder's address ends in a slash",
+            ));
+        };
+        content::send(&self.project, path, version, headers).await
     }
 
     async fn show_its_file(&self, headers: &HeaderMap, wants_a_page: bool) -> Result<Response> {
@@ -202,6 +217,7 @@ impl Visitor<'_> {
         let window =
             self.project.scan_from(&folder, &from, Scan::Level).window(PAGE_NAMES, PAGE_NAMES).await?;
         if window.items.is_empty() && window.next.is_none() && !self.rest.is_empty() {
+            self.project.require_no_link_above(&folder).await?;
             return Err(Failure::new(StatusCode::NOT_FOUND, "there is no such folder"));
         }
         if wants_a_page {
@@ -236,10 +252,11 @@ impl Visitor<'_> {
         Ok(())
     }
 
-    async fn take(&self, body: Body, is_the_script: bool) -> Result<Response> {
+    async fn take(&self, body: Body, headers: &HeaderMap) -> Result<Response> {
         self.require_room_for(&body)?;
-        if self.rest.is_empty() {
-            return Err(Failure::malformed("name the file; for curl, end the link with a slash"));
+        uploads::require_a_whole_file(headers)?;
+        if self.rest.is_empty() || self.rest.ends_with('/') {
+            return Err(Failure::malformed("name the file, as `curl -T FILE LINK/` does"));
         }
         let _room = uploads::room_for(body.size_hint().upper(), &self.turns, &self.visits.budget).await;
         let bytes = uploads::at_most(body, self.bytes_left());
@@ -247,7 +264,7 @@ impl Visitor<'_> {
             &self.visits.keel,
             &as_dropped(self.project.write_from(&self.path(), bytes, Condition::Absent).await)?,
         );
-        Ok(if is_the_script {
+        Ok(if is_from_a_browser(headers) {
             Json(receipt).into_response()
         } else {
             format!("{}\n", receipt.words).into_response()

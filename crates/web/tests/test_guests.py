@@ -59,6 +59,16 @@ def test_a_link_reads_its_folder_and_nothing_else_until_it_is_withdrawn(cluster,
     assert subprocess.run(again, env=cluster.environment | nowhere, capture_output=True).returncode == 3
 
 
+def test_a_name_behind_a_symbolic_link_is_not_called_missing(cluster, project, link, tmp_path):
+    (tmp_path / "in").symlink_to("sub")
+    (tmp_path / "out").symlink_to("../secret/d")
+    cluster.keel("cp", "-r", f"{tmp_path}/", f"keel://{project}/open/")
+    url = link("open/")
+    assert [curl(url + rest)[0] for rest in ["in/", "in/c.html", "out", "none/"]] == [400, 400, 403, 404]
+    archive = zipfile.ZipFile(io.BytesIO(curl(url + "?zip")[1]))
+    assert b"open/out" in archive.read("open - left out.txt") and "open/out" not in archive.namelist()
+
+
 def test_a_link_to_a_file_gives_that_file_alone(cluster, browser, project, link, tmp_path):
     url = link("opener")
     assert [curl(url), curl(url + "opener")] == [(200, b"opener")] * 2
@@ -76,6 +86,9 @@ def test_a_drop_box_takes_new_files_up_to_its_limit_and_shows_none(cluster, brow
     assert [curl("-T", tmp_path / name, url)[0] for name in ["curled", "curled", "huge"]] == [200, 409, 413]
     assert curl("-T", "-", url + "endless", stdin=b"x" * 2_000_000)[0] == 413
     assert [curl(url + rest)[0] for rest in ["curled", "sub/"]] == [403, 403] and b"curled" not in curl(url + "?zip")[1]
+    slips = [["-C", "2", "-T", tmp_path / "small", url], ["-T", "-", url + "sub/"], ["-T", "-", url + "../up"]]
+    assert [curl(*words, stdin=b"x")[0] for words in slips] == [400] * 3
+    assert curl("-F", "file=x", url)[0] == 405
     browser.get(url)
     browser.shows("There is room for")
     browser.find("#pick-files").send_keys("\n".join(str(tmp_path / name) for name in ["small", "large", "a b.txt"]))

@@ -19,13 +19,21 @@ impl Project {
         condition: Condition,
     ) -> Result<Saved> {
         // A file that an S3 tool gave such a path can still be saved again.
-        let is_odd_file = !is_plain_path(path) && self.look_up(path, None).await?.iter().any(is_live);
+        let is_odd_file = !is_plain_path(path) && self.shows_a_file(path).await?;
         let key = if is_odd_file { self.key(path)? } else { self.key_to_save(path)? };
         let save = async {
             let (staged, labels) = self.keel.stage(&key, source).await?;
             saving::save(&self.keel.user, &key, &staged, labels, condition).await
         };
         self.keel.updating(save).await
+    }
+
+    /// Whoever may only add is shown none.
+    async fn shows_a_file(&self, path: &str) -> Result<bool> {
+        match self.look_up(path, None).await {
+            Err(error) if error.kind() == crate::ErrorKind::Denied => Ok(false),
+            found => Ok(found?.iter().any(is_live)),
+        }
     }
 
     /// Makes a folder, so that it exists while it is empty. One that has been made already stays as it is.
