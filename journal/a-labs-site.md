@@ -26,6 +26,8 @@ An owner can make any number of links. So all links together have one person's m
 **A wrong guess.** The site first gave the cluster's file to anyone, since it holds no secret. But whoever has it can read the catalog, with every person's and project's name (GS10). Now only a link that works gets it.
 The price is that `keel link open` shows the link to its site, unless it has `--cluster` or a profile. A holder who has kept the file can still read the catalog.
 
+**Slips with `curl`.** A resumed upload (`-C`) sends only the file's tail, with a `Content-Range`, and the site saved that as the whole file. `-T -` to a folder's address saved the bytes under the folder's name. Both are now refused.
+
 ## Small files
 
 A browser makes six requests at once, and each waited for round trips between sites. The script now asks about 256 files in one request, and sends the small ones in one more.
@@ -59,7 +61,7 @@ These are single runs under a changing load. They show that the limit ends the f
 
 ## Each right through each interface
 
-`python/tests/test_rights.py` tries five rights through nine interfaces, in a plain and a split project, while both of the site's secondaries lie. It found no leak and no wrong change.
+`python/tests/test_rights.py` tries five rights through nine interfaces, in a plain and a split project, while both of the site's secondaries lie. It found no leak and no wrong change. With the whole project shared in place of the folder, it fails.
 It found that a link cannot be watched, and that a drop box takes nothing through S3. Both follow from rule W29, and the manual now says so.
 A reader's memory held 22 names of other folders when she might read the whole project, and none when she was a guest.
 
