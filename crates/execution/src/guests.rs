@@ -12,6 +12,9 @@ use keel_proof::{Attested, Condition, Key, Metadata, Op, Refusal, Request, Right
 use crate::execution::{Execution, Step, require};
 use crate::files::{holds, is_live};
 
+/// The longest name that Linux's disks take.
+const NAME_BYTES: usize = 255;
+
 /// The grants that one author may use.
 struct Grants(Vec<Grant>);
 
@@ -76,7 +79,9 @@ impl Execution {
                 }
             }
         }
-        let is_odd = request.content().is_some() && has_odd_part(&request.key.path);
+        let path = &request.key.path;
+        let is_odd =
+            request.content().is_some_and(|it| has_odd_part(path) || it.size > 0 && path.ends_with('/'));
         Ok(is_odd || request.metadata().is_some_and(is_symbolic))
     }
 
@@ -174,6 +179,13 @@ fn is_symbolic(labels: &Metadata) -> bool {
     mode_of_kind(labels, LINK_BITS).is_some()
 }
 
+/// Whether some part would leave a folder on a disk, fits on none, or is a name that downloads keep for themselves.
 fn has_odd_part(path: &str) -> bool {
-    path.split_terminator('/').any(|part| matches!(part, "" | "." | ".."))
+    let is_odd = |part: &str| {
+        matches!(part, "" | "." | "..")
+            || part.len() > NAME_BYTES
+            || part.contains('\0')
+            || part.starts_with(".keel-")
+    };
+    path.split_terminator('/').any(is_odd)
 }

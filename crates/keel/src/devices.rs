@@ -81,7 +81,7 @@ impl Keel {
         })
     }
 
-    /// The key of the user's device that has this name, or whose key begins so. A whole key may be of one that has ended.
+    /// The key of the user's device that has this name, or whose key begins so. A name or a whole key may be of one that has ended.
     pub async fn device_named(&self, name: &str) -> Result<PublicKey> {
         let user = &self.0.user;
         let mut devices = self.0.remembering(user.live_devices(self.person(), Recency::Fresh)).await?;
@@ -95,6 +95,12 @@ impl Keel {
             device.added.as_ref().is_some_and(|added| added.label == name)
                 || name.len() >= SHORTEST_KEY && device.key.to_string().starts_with(name)
         });
+        // The catalog ends a device before every ring knows, so its removal may have to be repeated.
+        if devices.is_empty()
+            && let Some(key) = self.0.remembering(user.former_device(self.person(), name)).await?
+        {
+            return Ok(key);
+        }
         let name = printable(name);
         match devices.as_slice() {
             [device] => Ok(device.key),

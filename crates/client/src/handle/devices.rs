@@ -1,10 +1,11 @@
 //! A person's devices (rule W27). Like a membership, a change takes effect in a ring once that ring has imported it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::try_join_all;
 use keel_proof::catalog::{Record, device_key, devices_key, user_key};
 use keel_proof::device::{Device, DeviceInvitation, Devices, INVITATION_LIFETIME, is_site_live};
+use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Key, Op, ProjectId, PublicKey, Time};
 
 use super::groups::MissedRings;
@@ -117,6 +118,23 @@ impl User {
             Vec::from_iter(keys.into_iter().zip(additions).map(|(key, added)| LiveDevice { key, added }));
         all.sort_by_key(|device| device.added.as_ref().map(|added| added.time));
         Ok(all)
+    }
+
+    /// The last device of this name that the person has had, as far as the latest changes of her list show.
+    pub async fn former_device(&self, person: PublicKey, label: &str) -> Result<Option<PublicKey>, Error> {
+        let mut seen = BTreeSet::new();
+        for version in
+            self.history(&devices_key(&person), None, PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value
+        {
+            let Some(Record::Devices(devices)) = Record::from_metadata(&version.metadata) else { continue };
+            for key in devices.live {
+                if seen.insert(key) && self.addition_of(key).await?.is_some_and(|added| added.label == label)
+                {
+                    return Ok(Some(key));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The devices of each of these people who has ever added one.

@@ -327,6 +327,10 @@ fn w28_a_guest_makes_nothing_that_leads_out_of_her_folder() {
         for mode in ["0120777", "120777", "41471"] {
             assert_eq!(ring.run(who, file("paper/draft"), symbolic(mode)), refused);
         }
+        let long = format!("paper/{}", "n".repeat(256));
+        for path in [&long, "paper/a\0b", "paper/bytes/", "paper/.keel-kept-0/x"] {
+            assert_eq!(ring.deposit(who, path), refused, "{path}");
+        }
         assert_eq!(["paper/../x", "paper/./x", "paper//x"].map(|path| ring.deposit(who, path)), [refused; 3]);
     }
     assert_eq!(ring.run(GUEST, file("paper/plain"), symbolic("0100644")), saved(1));

@@ -397,7 +397,9 @@ pub enum Refusal {
     Lapsed,
     #[error("the project has 65,536 locks in one ring, which is the most")]
     TooManyLeases,
-    #[error("a guest may neither save nor move a symbolic link, or a name with an empty, . or .. part")]
+    #[error(
+        "a guest may neither save nor move a symbolic link, or a name that cannot be downloaded, as one with .. in it"
+    )]
     LeadsOut,
     /// Levels after the first number their new reasons here, so that the clients of the level before can read the outcome.
     #[error(

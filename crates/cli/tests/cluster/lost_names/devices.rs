@@ -88,6 +88,8 @@ fn w27_accepting_a_loss_brings_back_a_lost_device_and_the_ends_that_it_made() {
         scene.add_device("una", "desk");
         scene.run("desk", &format!("device rm {first} --yes"));
         scene.run("desk", "device rm old --yes");
+        // PC17: a removal can be repeated by name.
+        scene.run("desk", "device rm old --yes");
     });
     succeeds(&mut scene.recover(&[]));
     scene.run("desk", "accept-loss");
