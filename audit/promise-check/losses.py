@@ -30,7 +30,8 @@ AT_RISK_S = 12  # For this long, saves are made that no backup has.
 
 
 class Loss(run.Run):
-    tolerated = ["set-aside", "lacks the content of"]  # The checker judges which versions may be unreadable.
+    # The checker judges which versions may be unreadable.
+    tolerated = ["set-aside", "lacks the content of", "no server has the bytes of"]
 
     def restore(self, servers: list[Server], without_logs: bool) -> None:
         self.world.note("safe_until")
@@ -78,8 +79,7 @@ class Loss(run.Run):
     def recover(self, *words: str) -> None:
         if self.rng.random() < 0.5:
             self.order("recover", *words, interrupt=self.rng.uniform(5, 20))
-        # It first waits a minute for a quorum that is given up, and in the end 5 minutes for lost bytes.
-        is_done = self.order("recover", *words, tries=3, limit=60 + 60 * bool(words))
+        is_done = self.order("recover", *words, tries=3, limit=60 + self.fence())  # It waits 5 minutes for lost bytes.
         self.world.note("repeated", words=["recover", *words], ok=is_done)
         if not is_done:
             self.autopsy()

@@ -184,6 +184,10 @@ class Run:
             time.sleep(1)
         return False
 
+    def fence(self):
+        """`recover` first waits for a minute if the lost servers are some ring's quorum."""
+        return 60 * any(len(self.gone & set(ring["members"])) > 2 * ring["faults"] for ring in self.status["rings"])
+
     def allow_splits(self):
         each(lambda project: self.load.owner.insist("project", "set", project, "--split-by-name", "yes"), self.load.projects)
 
@@ -491,7 +495,7 @@ class Run:
             self.together(lambda: self.order("recover", "--lost", lost, interrupt=rng.uniform(1.5, 10)), shake)
         if self.args.twice:
             self.together(*[lambda second=second: (time.sleep(rng.uniform(0, 3)), self.order("recover", "--lost", lost, interrupt=rng.choice([rng.uniform(2, 12), 40]), second=second)) for second in (False, True)])
-        ok = self.order("recover", "--lost", lost, tries=2, limit=70)
+        ok = self.order("recover", "--lost", lost, tries=2, limit=70 + self.fence())
         w.record.add({"op": "beyond_f", "t0": t0, "t1": now()})
         w.note("repeated", words=["recover", lost], ok=ok)
         if not ok:
