@@ -47,7 +47,7 @@ def requests(address):
     """Well signed, for a ring that does not exist."""
     key = ed25519.Ed25519PrivateKey.generate()
     request = cluster + public(key) + bytes(36) + b"\2" + bytes(4)
-    submit = frame(b"\0\0" + struct.pack("<QQQx", 1, 999, 0) + request + key.sign(digest(b"keel/request/1", request)) + bytes(9) + b"\xff\xff")
+    submit = frame(b"\0\0" + struct.pack("<QQQx", 1, 999, 0) + request + key.sign(digest(b"keel/request/1", request)) + bytes(9) + b"\xff\xff" + bytes(4))
     (connection := Connection(address, cluster)).send(submit * 15)
     return connection
 

@@ -19,7 +19,7 @@ from verify_certificate import Invalid, Reader, look_up, record_in
 u32, u64, u128 = (lambda n, width=width: n.to_bytes(width, "little") for width in (4, 8, 16))
 blob = lambda data: u32(len(data)) + data
 many = lambda items: u32(len(items)) + b"".join(items)
-RULES = u32(2) + u64(0)  # The ruleset of a new cluster, and its first era.
+RULES = u32(3) + u64(0)  # The ruleset of a new cluster, and its first era.
 micros = lambda later=0: u64(int((now() + later) * 1e6))
 
 
@@ -108,7 +108,7 @@ def send(cluster, user, servers, *messages):
 
 def submit(cluster, author, ring, key, op):
     request = cluster + public(author) + micros(60) + os.urandom(8) + key + op
-    return b"\0\0" + u64(1) + u64(ring) + u64(0) + b"\0" + request + author.sign(digest(b"keel/request/1", request)) + bytes(9) + b"\xff\xff"
+    return b"\0\0" + u64(1) + u64(ring) + u64(0) + b"\0" + request + author.sign(digest(b"keel/request/1", request)) + bytes(9) + b"\xff\xff" + bytes(4)
 
 
 def voting_key(server, wanted):

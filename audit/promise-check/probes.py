@@ -585,7 +585,7 @@ def deliver(user, file):
     addresses = [(s.ip, 7400) for s in members("0") if s.process]
     cluster = flood.cluster_of(addresses[0])
     request = cluster + flood.public(key) + struct.pack("<Q", int((now() + 60) * 1e6)) + os.urandom(8) + bytes(20) + b"\4" + order
-    submit = flood.frame(b"\0\0" + struct.pack("<QQQx", 1, 0, 0) + request + key.sign(flood.digest(b"keel/request/1", request)) + bytes(9) + b"\xff\xff")
+    submit = flood.frame(b"\0\0" + struct.pack("<QQQx", 1, 0, 0) + request + key.sign(flood.digest(b"keel/request/1", request)) + bytes(9) + b"\xff\xff" + bytes(4))
     connections = [flood.Connection(address, cluster, key=key) for address in addresses]
     for connection in connections:
         connection.send(submit)
