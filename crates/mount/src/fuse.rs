@@ -517,12 +517,17 @@ impl Filesystem for Fuse {
         _: FileHandle,
         offset: u64,
         bytes: &[u8],
-        _: WriteFlags,
+        source: WriteFlags,
         flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let _runtime = self.0.runtime.enter();
+        // Such a page has the earlier version's bytes around those that were changed.
+        if source.contains(WriteFlags::FUSE_WRITE_CACHE) && self.0.volume.unknown_to_kernel(inode.0).is_some()
+        {
+            return reply.error(Errno::ESTALE);
+        }
         if flags.0 & libc::O_APPEND != 0 {
             or_reply!(reply, self.0, inode, self.0.volume.check_append(inode.0, offset));
         }

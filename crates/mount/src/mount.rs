@@ -8,7 +8,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Config, MountOption, Session};
+use fuser::{Config, INodeNo, MountOption, Session};
 use keel::Project;
 use keel::exact::Exact;
 use rustix::mount::UnmountFlags;
@@ -153,6 +153,9 @@ impl Mount {
         });
         let session = Session::new(Fuse(shared.clone()), about.mounted_at(), &config)?;
         _ = shared.kernel.set(session.notifier());
+        let kernel = session.notifier();
+        // The kernel writes a changed page back before it drops it. It fails only for a file that it has forgotten.
+        _ = self.volume.write_back.set(Arc::new(move |inode| _ = kernel.inval_inode(INodeNo(inode), 0, 0)));
         Ok(tokio::task::spawn_blocking(|| session.run()))
     }
 

@@ -558,6 +558,30 @@ END
 }
 
 #[test]
+fn a_lock_passes_on_what_was_written_through_a_mapping_and_puts_no_old_page_over_anothers_save() {
+    run(r#"
+        cat > turns.py <<'END'
+import fcntl, mmap, os
+files = [os.open(f"{site}/f", os.O_RDWR) for site in "ab"]
+maps = [mmap.mmap(file, 4096) for file in files]
+for turn in range(4):
+    fcntl.flock(files[turn % 2], fcntl.LOCK_EX)
+    assert maps[turn % 2][:4] == b"0123"[:turn].ljust(4, b".")
+    maps[turn % 2][turn] = b"0123"[turn]
+    fcntl.flock(files[turn % 2], fcntl.LOCK_UN)
+maps[0][9] = ord("x")
+try:
+    fcntl.flock(files[0], fcntl.LOCK_EX)
+    raise SystemExit("a page that was changed with no lock is no conflict")
+except OSError as error:
+    assert "Stale" in str(error)
+END
+        printf '%4096s' | tr ' ' . | keel cp - keel://demo/f; keel mount -b keel://demo a; keel mount -b --site tokyo keel://demo b
+        python3 turns.py; exits 4 conflict keel unmount a; keel unmount b
+        keel cat keel://demo/f | grep -F '0123......'; keel cat keel://demo/$(keel ls keel://demo | grep conflict) | grep -F '012......x'"#);
+}
+
+#[test]
 fn a_mount_of_an_earlier_state_opens_no_version_that_was_erased_since_it_read_it() {
     run(r#"
         keel snapshot create keel://demo s; echo clean | keel cp - keel://demo/hello.txt

@@ -41,6 +41,8 @@ pub struct Lease {
     in_doubt_until: Duration,
     next_try: Duration,
     last_used: Duration,
+    /// The files that have been locked under it.
+    pub files: BTreeSet<Inode>,
     /// Saves what was written under it.
     saving: Option<AbortOnDropHandle<Result<()>>>,
 }
@@ -261,13 +263,16 @@ impl Volume {
             }
             tokio::time::sleep(TICK).await;
             let mut state = self.state.lock();
-            let in_use = BTreeSet::from_iter(state.leases_in_use().map(|(_, name)| name));
+            let mut in_use = BTreeMap::<_, Vec<_>>::new();
+            state.leases_in_use().for_each(|(inode, name)| in_use.entry(name).or_default().push(inode));
             state.leases.retain(|name, lease| {
                 let is_awaited = Arc::strong_count(lease) > 1;
-                let Ok(lease) = lease.clone().try_lock_owned() else { return true };
+                let Ok(mut lease) = lease.clone().try_lock_owned() else { return true };
+                // A locked file may have been renamed to this name.
+                lease.files.extend(in_use.get(name).into_iter().flatten());
                 let may_be_own = lease.tenure != Tenure::Free;
                 if may_be_own {
-                    tokio::spawn(self.clone().tend(name.clone(), lease, in_use.contains(name)));
+                    tokio::spawn(self.clone().tend(name.clone(), lease, in_use.contains_key(name)));
                 }
                 may_be_own || is_awaited
             });
@@ -293,7 +298,8 @@ impl Volume {
             Some(Err(error)) if self.state.lock().pending.saves().has(&name.path) => Err(error),
             Some(_) => self.end_lease(&name, &mut lease).await,
             None if lease.saving.is_none() && now >= lease.last_used + 2 * TICK => {
-                let saving = tokio::spawn(self.clone().save_what_was_guarded(name.path.clone()));
+                let saving = self.clone().save_what_was_guarded(name.path.clone(), lease.files.clone());
+                let saving = tokio::spawn(saving);
                 lease.saving = Some(AbortOnDropHandle::new(saving));
                 Ok(())
             }
@@ -307,7 +313,10 @@ impl Volume {
         }
     }
 
-    async fn save_what_was_guarded(self: Arc<Self>, path: String) -> Result<()> {
+    async fn save_what_was_guarded(self: Arc<Self>, path: String, files: BTreeSet<Inode>) -> Result<()> {
+        for inode in files {
+            self.collect_mapped_writes(inode).await?;
+        }
         let tokens = {
             let state = self.state.lock();
             let removals = state.pending.removals().below("").map(|(_, token)| token);

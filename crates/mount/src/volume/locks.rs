@@ -20,6 +20,7 @@ use rustix::io::Errno;
 use tokio_util::sync::CancellationToken;
 
 use super::names::RACES;
+use super::sync::blocking;
 use super::{State, Volume};
 use crate::journal::Token;
 use crate::lock_table::{Lock, LockTable};
@@ -156,6 +157,18 @@ impl Volume {
         }
     }
 
+    /// ⚠ Call this before a file counts as unchanged, or as saved, for another site's sake. The mount does not hear of writes
+    /// through a mapping until it asks.
+    pub(super) async fn collect_mapped_writes(&self, inode: Inode) -> Result<()> {
+        let has_writers = self.state.lock().tree.node(inode).is_ok_and(|node| node.writers > 0);
+        let Some(write_back) = self.write_back.get().filter(|_| has_writers).cloned() else { return Ok(()) };
+        let collect = move || {
+            write_back(inode);
+            Ok(())
+        };
+        Ok(blocking(collect).await?)
+    }
+
     /// A process has closed a descriptor, which ends all its locks of `fcntl` on that file.
     pub fn close_descriptor(&self, inode: Inode, handle: u64, owner: u64) {
         self.change_locks(inode, |table| table.remove_if(|lock| !lock.is_flock && lock.owner == owner));
@@ -212,7 +225,8 @@ impl Volume {
         }
         let file = state.locked.entry(inode).or_default();
         file.table.add(lock);
-        if lease.is_some() {
+        if let Some(lease) = &mut lease {
+            lease.files.insert(inode);
             file.lease = file.lease.filter(|own| *own == LeaseKind::Exclusive).or(Some(kind));
             file.leased_at = self.remote.now();
         }
@@ -263,6 +277,9 @@ impl Volume {
             let has_mode = |it: &Stored| new_mode.is_none() || it.attributes.mode == new_mode;
             let theirs = theirs.filter(has_mode).ok_or(Errno::STALE)?;
             let is_same = Some(theirs.content) == own || (theirs.content.size, size) == (0, 0);
+            if !is_same {
+                self.collect_mapped_writes(inode).await?;
+            }
             let mut state = self.state.lock();
             let node = state.tree.node(inode)?;
             if node.is_named()

@@ -29,7 +29,7 @@ mod unsent;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use early::EarlyUpload;
@@ -97,6 +97,8 @@ pub struct Volume {
     new_lease: Notify,
     /// Each early upload holds a clone.
     early_uploads: Arc<()>,
+    /// Has the kernel pass on the pages of a file that programs have changed through mappings. It blocks until then.
+    pub write_back: OnceLock<Arc<dyn Fn(Inode) + Send + Sync>>,
 }
 
 struct State {
@@ -199,6 +201,7 @@ impl Volume {
             unlocked,
             new_lease,
             early_uploads,
+            write_back: OnceLock::new(),
         });
         let weak = Arc::downgrade(&volume);
         _ = volume.freshness.on_changes.set(Box::new(move |news, before| {
