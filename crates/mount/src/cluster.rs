@@ -21,7 +21,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::io::AsyncRead;
 use tokio_util::io::StreamReader;
 
-use crate::journal::{Attempt, Contents, Source, Token};
+use crate::journal::{Attempt, Contents, Source, Token, UnderLease};
 use crate::remote::{Holder, Item, Label, LeaseName, Reader, Remote, Request, Save, Stored, Turn, Uploaded};
 use crate::{Error, Result};
 
@@ -62,6 +62,18 @@ impl Cluster {
     fn next_serial(&self) -> u64 {
         self.last_serial.fetch_max(self.now().as_micros() as u64, Relaxed);
         self.last_serial.fetch_add(1, Relaxed)
+    }
+
+    /// If an update of this path rests on a lease: the calls of that lease's holder, and the guards.
+    async fn under(&self, lease: Option<UnderLease>, path: &str) -> Result<(Option<Exact>, Vec<Guard>)> {
+        let Some(lease) = lease else { return Ok((None, Vec::new())) };
+        if self.exact.share_a_ring(path, &lease.path) {
+            let as_holder = Exact::new(self.project.clone()).as_holder(lease.holder);
+            return Ok((Some(as_holder), vec![Guard::Leased(lease.path)]));
+        }
+        // A split lies between a database and its log. A renewal keeps rivals out for the next minute.
+        self.change_lease(&LeaseName::exclusive(&lease.path), lease.holder, Want::Renew).await?;
+        Ok((None, Vec::new()))
     }
 
     fn stored(&self, path: &str, version: &Version) -> Option<Stored> {
@@ -198,18 +210,27 @@ impl Remote for Cluster {
     }
 
     async fn save(&self, save: Save<'_>, turn: Turn<'_>) -> Result<(VersionNumber, Content)> {
-        let mut upload = self.uploaded(save.path, save.contents, save.uploaded).await?;
+        let upload = self.uploaded(save.path, save.contents, save.uploaded).await?;
         let mut labels = save.attributes.to_labels();
         labels.extend(save.label.map(|label| (LABEL.into(), label_text(label).into_bytes().into())));
         labels.insert(PLACE_LABEL.into(), self.next_place().to_string().into_bytes().into());
-        if save.needs_lease {
-            upload = upload.provided(vec![Guard::Leased(save.path.into())]);
-        }
-        Ok(self.exact.commit_in_turn(save.path, upload, save.replaces, labels, in_keel(turn)).await?)
+        let (as_holder, guards) = self.under(save.lease, save.path).await?;
+        let exact = as_holder.as_ref().unwrap_or(&self.exact);
+        Ok(exact
+            .commit_in_turn(save.path, upload.provided(guards), save.replaces, labels, in_keel(turn))
+            .await?)
     }
 
-    async fn remove(&self, path: &str, version: VersionNumber, turn: Turn<'_>) -> Result<()> {
-        Ok(self.exact.remove_in_turn(path, version, in_keel(turn)).await?)
+    async fn remove(
+        &self,
+        path: &str,
+        version: VersionNumber,
+        lease: Option<UnderLease>,
+        turn: Turn<'_>,
+    ) -> Result<()> {
+        let (as_holder, guards) = self.under(lease, path).await?;
+        let exact = as_holder.as_ref().unwrap_or(&self.exact);
+        Ok(exact.remove_in_turn(path, version, guards, in_keel(turn)).await?)
     }
 
     fn is_in_one_ring(&self) -> bool {

@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::Result;
-use crate::journal::{Change, Closes, Event, Log, Token};
+use crate::journal::{Change, Closes, Event, Log, Token, UnderLease};
 use crate::order::{Order, Progress};
 use crate::process::Process;
 use crate::tree::{Inode, folders_of};
@@ -58,8 +58,6 @@ pub struct Entry {
     pub is_inherited: bool,
     /// Whether its save decides the rename of a new folder, and so is sent though its path is frozen.
     pub claims_a_name: bool,
-    /// The path and the revision of its last write under an exclusive lease, until that is saved.
-    pub under_lease: Option<(String, u64)>,
     pub waiters: Vec<Waiter>,
 }
 
@@ -152,6 +150,14 @@ impl Pending {
 
     pub fn removals(&self) -> &Paths {
         &self.removals
+    }
+
+    /// The changes that rest on the exclusive lease of this file.
+    pub fn under_lease(&self, path: &str) -> Vec<Token> {
+        let rests_on_it =
+            |token: &Token| self.get(*token).and_then(Entry::lease).is_some_and(|it| it.path == path);
+        let nearby = self.saves.below(path).chain(self.removals.below(path));
+        Vec::from_iter(nearby.map(|(_, token)| token).filter(rests_on_it))
     }
 
     /// Logs these events, and applies them if that succeeds. Whoever still waits for a change that ends is told that
@@ -449,9 +455,13 @@ impl Entry {
             is_displaced,
             is_inherited,
             claims_a_name: false,
-            under_lease: None,
             waiters,
         }
+    }
+
+    /// The lease without which Keel must refuse it.
+    pub fn lease(&self) -> Option<&UnderLease> {
+        self.closes.lease.as_ref().filter(|lease| lease.guards(&self.change.path))
     }
 
     /// Whether Keel has never had it, and no save of it can apply.

@@ -17,7 +17,7 @@ use keel::{Attributes, Timestamp, VersionNumber};
 
 use crate::Result;
 pub(crate) use crate::journal::Reader;
-use crate::journal::{Attempt, Contents, Source, Token};
+use crate::journal::{Attempt, Contents, Source, Token, UnderLease};
 
 /// A version in Keel that is not a delete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,8 +97,8 @@ pub struct Save<'a> {
     /// All of those contents, if they have been [prepared](Remote::prepare).
     pub uploaded: Option<Uploaded>,
     pub label: Option<Label>,
-    /// Whether it must fail with [`Error::Lapsed`](crate::Error::Lapsed) if a rival has passed this mount's lease of the path.
-    pub needs_lease: bool,
+    /// It fails with [`Error::Lapsed`](crate::Error::Lapsed) if a rival has passed this lease.
+    pub lease: Option<UnderLease>,
 }
 
 #[async_trait]
@@ -144,7 +144,14 @@ pub trait Remote: Send + Sync + 'static {
 
     async fn save(&self, save: Save<'_>, turn: Turn<'_>) -> Result<(VersionNumber, Content)>;
 
-    async fn remove(&self, path: &str, version: VersionNumber, turn: Turn<'_>) -> Result<()>;
+    /// `lease` is as in a [`Save`].
+    async fn remove(
+        &self,
+        path: &str,
+        version: VersionNumber,
+        lease: Option<UnderLease>,
+        turn: Turn<'_>,
+    ) -> Result<()>;
 
     /// Whether one ring holds all of the mounted folder, as far as any answer has shown.
     fn is_in_one_ring(&self) -> bool;

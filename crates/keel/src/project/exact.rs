@@ -394,17 +394,20 @@ impl Exact {
         self.project.keel.updating(save).await
     }
 
-    /// Deletes a file, if this is its latest version.
+    /// Deletes a file, if this is its latest version and the guards hold.
     pub async fn remove_in_turn(
         &self,
         path: &str,
         version: VersionNumber,
+        guards: Vec<Guard>,
         Turn { after, on_sent }: Turn<impl FnOnce(RequestKey)>,
     ) -> Result<()> {
         let (user, key) = (&self.project.keel.user, self.project.key(path)?);
         let remove = async {
-            let update =
-                user.prepare(key, Op::Delete { condition: Condition::Version(version) }.after(after))?;
+            let update = user.prepare(
+                key,
+                Op::Delete { condition: Condition::Version(version) }.after(after).provided(guards),
+            )?;
             user.submit_ahead(&update, || on_sent(update.request_key())).await?.saved()?;
             Ok(())
         };

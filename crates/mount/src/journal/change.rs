@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel::exact::Content;
+use keel::exact::lease::Holder;
 use keel::{Attributes, Timestamp, VersionNumber};
 
 use super::contents::{Contents, Source};
@@ -79,16 +80,51 @@ pub enum Event {
     Skipped,
     /// A file that was never sent has taken the name of this one, or of this removal.
     Replaced(Contents, Attributes),
+    /// The edits that come next are made under this lease.
+    Leased(UnderLease),
+}
+
+/// The exclusive lease that an edit rests on. Keel refuses the edit if a rival has passed that.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct UnderLease {
+    pub path: String,
+    /// The next mount may be another holder.
+    pub holder: Holder,
+    /// The change's revision before the edit.
+    pub after: u64,
+}
+
+impl UnderLease {
+    /// The file whose lease also guards this one, if it has the name of one of SQLite's logs. SQLite never locks those, and
+    /// replays whichever it finds.
+    pub fn database_of(log: &str) -> Option<&str> {
+        log.strip_suffix("-wal").or(log.strip_suffix("-journal"))
+    }
+
+    /// A conflict's copy needs no lease, and nor does a file that has been renamed.
+    pub fn guards(&self, path: &str) -> bool {
+        path == self.path || Self::database_of(path) == Some(&self.path)
+    }
 }
 
 impl Change {
     /// The revision of a marker that no program asked for. It only keeps an emptied folder.
     pub const UNASKED: u64 = 0;
+    pub const FIRST: u64 = 1;
 
     pub fn new(path: String, attributes: Attributes, stored: Option<(VersionNumber, Content)>) -> Self {
         let contents = Contents::of(stored.map(|(_, content)| Source { path: path.clone(), content }));
         let (replaces, in_doubt) = (stored.map(|(number, _)| number), Vec::new());
-        Self { path, replaces, attributes, contents, is_removal: false, revision: 1, in_doubt, trouble: None }
+        Self {
+            path,
+            replaces,
+            attributes,
+            contents,
+            is_removal: false,
+            revision: Self::FIRST,
+            in_doubt,
+            trouble: None,
+        }
     }
 
     pub fn apply(&mut self, event: Event) {
@@ -133,6 +169,7 @@ impl Change {
                 (self.attributes, self.is_removal) = (attributes, false);
             }
             Event::Ended | Event::Follows(_) | Event::Closed(_) | Event::Advanced(_) | Event::Skipped => {}
+            Event::Leased(_) => {}
         }
     }
 }

@@ -5,12 +5,14 @@
 
 use std::collections::VecDeque;
 
-use super::change::{Change, Event};
+use super::change::{Change, Event, UnderLease};
 
 #[derive(Clone, Debug, Default)]
 pub struct Closes {
     /// The mount's last close before this change's latest edit.
     pub follows: u64,
+    /// That of its latest edit under a lease, until Keel has that edit.
+    pub lease: Option<UnderLease>,
     /// The change as it was at the first of `unsaved`.
     first: Option<Change>,
     unsaved: VecDeque<Close>,
@@ -29,7 +31,11 @@ pub struct Close {
 impl Closes {
     /// `change` is the present state, with or without this event.
     pub fn apply(&mut self, event: &Event, change: &Change) {
+        if let Event::Saved { revision, .. } = event {
+            self.lease.take_if(|lease| lease.after < *revision);
+        }
         match (event, &mut self.first) {
+            (Event::Leased(lease), _) => self.lease = Some(lease.clone()),
             (Event::Follows(number), _) => self.follows = *number,
             (Event::Closed(number), _) => self.close(*number, change),
             (_, None) | (Event::Begun(_) | Event::Ended, _) => {}
@@ -107,6 +113,7 @@ impl Closes {
     /// The fewest events that lead to these closes and this present state.
     pub fn events(&self, change: &Change) -> Vec<Event> {
         let mut events = vec![Event::Begun(self.first.as_ref().unwrap_or(change).clone())];
+        events.extend(self.lease.clone().map(Event::Leased));
         for close in &self.unsaved {
             events.extend(close.edits.iter().cloned());
             events.push(Event::Closed(close.number));

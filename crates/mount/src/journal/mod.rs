@@ -32,7 +32,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use change::{Attempt, Change, Event, Token};
+pub use change::{Attempt, Change, Event, Token, UnderLease};
 pub use closes::Closes;
 pub(crate) use contents::{Contents, Plan, Reader, Source};
 pub use failures::{Failures, Undismissed};

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::journal::{Contents, Source, Token};
+use crate::journal::{Contents, Source, Token, UnderLease};
 use crate::remote::{Holder, Item, Label, LeaseName, Reader, Remote, Request, Save, Stored, Turn, Uploaded};
 use crate::{Error, Result};
 
@@ -97,8 +97,8 @@ enum Next {
     Delete,
     /// It makes no version, but has the update refused unless these hold, and this path's name is free.
     Provided(Vec<Guard>),
-    /// It makes no version, but has the update refused unless its holder has this path's lease.
-    Leased,
+    /// It makes no version, but has the update refused unless this lease is kept.
+    Leased(UnderLease),
 }
 
 impl Store {
@@ -195,6 +195,10 @@ impl Store {
         Ok(())
     }
 
+    fn keeps(&self, lease: &UnderLease) -> bool {
+        self.leases.iter().any(|it| it.name == LeaseName::exclusive(&lease.path) && it.holder == lease.holder)
+    }
+
     fn would_clash(&self, path: &str) -> bool {
         let is_live = |path: &str| stored(self.history(u64::MAX, path)).is_some();
         let is_folder = |folder: &str| !self.at(u64::MAX, folder).is_empty();
@@ -207,9 +211,8 @@ impl Store {
     fn apply(&mut self, update: Update, holder: Option<Holder>) -> Result<()> {
         let mut unleased = Vec::new();
         for (path, _, next) in &update {
-            let is_own = |it: &Lease| it.name == LeaseName::exclusive(path) && Some(it.holder) == holder;
             match next {
-                Next::Leased if !self.leases.iter().any(is_own) => return Err(Error::Lapsed),
+                Next::Leased(lease) if !self.keeps(lease) => return Err(Error::Lapsed),
                 Next::CopyOf(from) => unleased.push(from.as_str()),
                 Next::Provided(_) if self.would_clash(path) => return Err(Error::Conflict),
                 Next::Provided(guards) => {
@@ -236,7 +239,7 @@ impl Store {
                 Next::Save(content, attributes, label) => (Some((content, attributes)), label),
                 Next::CopyOf(from) => self.files[&from].last().map(|it| (it.saved, it.label)).unwrap(),
                 Next::Delete => (None, None),
-                Next::Provided(_) | Next::Leased => continue,
+                Next::Provided(_) | Next::Leased(_) => continue,
             };
             self.files.entry(path).or_default().push(Version { height: self.height, saved, label });
         }
@@ -486,13 +489,21 @@ impl Remote for Fake {
         let label = save.label.map(|it| Label { replaces: it.replaces.filter(|_| !is_first), ..it });
         let next = Next::Save(content, save.attributes, label);
         let mut update = vec![(save.path.into(), save.replaces, next)];
-        update.extend(save.needs_lease.then(|| (save.path.into(), save.replaces, Next::Leased)));
+        update.extend(save.lease.map(|lease| (save.path.into(), save.replaces, Next::Leased(lease))));
         self.update_in_turn(update, save.label.is_some(), turn).await?;
         Ok((VersionNumber(save.replaces.0 + 1), content))
     }
 
-    async fn remove(&self, path: &str, version: VersionNumber, turn: Turn<'_>) -> Result<()> {
-        self.update_in_turn(vec![(path.into(), version, Next::Delete)], true, turn).await
+    async fn remove(
+        &self,
+        path: &str,
+        version: VersionNumber,
+        lease: Option<UnderLease>,
+        turn: Turn<'_>,
+    ) -> Result<()> {
+        let mut update = vec![(path.into(), version, Next::Delete)];
+        update.extend(lease.map(|lease| (path.into(), version, Next::Leased(lease))));
+        self.update_in_turn(update, true, turn).await
     }
 
     fn is_in_one_ring(&self) -> bool {

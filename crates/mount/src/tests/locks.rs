@@ -205,6 +205,91 @@ fn the_holder_of_a_lock_that_has_lapsed_is_told_by_fsync() {
     });
 }
 
+/// One site has locked `f` and saved a log beside it.
+async fn with_a_log(store: &Shared<Store>, log: &str) -> (Site, Inode) {
+    let [(here, mine), _] = two_sites(store, "0").await;
+    here.volume.lock(mine, exclusive(1), None).await.unwrap();
+    let log = here.open(log).await.unwrap();
+    here.add(log, "old");
+    here.volume.sync(log).await.unwrap();
+    (here, log)
+}
+
+/// Another site passes the lapsed lease of `f`, and takes its log in.
+async fn take_the_log_in(store: &Shared<Store>, log: &str) {
+    store.lock().leases.clear();
+    let there = Site::new(store).await;
+    there.remove(log, false).await.unwrap();
+    there.save("f", "1").await;
+}
+
+#[test]
+fn a_passed_holders_log_never_comes_back_beside_its_database() {
+    for (name, wait) in [("f-wal", 0), ("f-wal", 20_000), ("f-journal", 0)] {
+        with_seeds(5, async |store| {
+            let (here, log) = with_a_log(&store, name).await;
+            take_the_log_in(&store, name).await;
+            pass(wait).await;
+            if wait > 0 {
+                // Another program here must not take the lease again meanwhile.
+                let apart = Lock { first: 200, last: 200, ..exclusive(2) };
+                assert_eq!(here.volume.lock(here.open("f").await.unwrap(), apart, None).await, BUSY);
+            }
+            here.add(log, "er");
+            assert_eq!(here.volume.sync(log).await, Err(Error::Conflict));
+            assert_eq!(listing(&store), "f=01 f=older");
+            assert!(!store.lock().live().contains_key(name));
+        });
+    }
+}
+
+#[test]
+fn a_passed_holder_does_not_remove_the_next_ones_log() {
+    with_seeds(5, async |store| {
+        let (here, _) = with_a_log(&store, "f-wal").await;
+        take_the_log_in(&store, "f-wal").await;
+        Site::new(&store).await.save("f-wal", "new").await;
+        pass(2000).await;
+        here.remove("f-wal", false).await.unwrap();
+        here.settle().await;
+        assert_eq!(store.lock().live()["f-wal"], b"new");
+    });
+}
+
+#[test]
+fn a_killed_holders_log_is_saved_only_if_no_rival_has_had_the_lock() {
+    for is_passed in [false, true] {
+        with_seeds(10, async |store| {
+            let (mut here, log) = with_a_log(&store, "f-wal").await;
+            here.add(log, "er");
+            here.kill();
+            pass(61_000).await;
+            if is_passed {
+                take_the_log_in(&store, "f-wal").await;
+            }
+            // The second start reads the log that the first has rewritten.
+            here.restart().await;
+            here.restart().await;
+            here.volume.lock(here.open("f").await.unwrap(), exclusive(1), None).await.unwrap();
+            here.settle().await;
+            let expected = Some(b"older".to_vec()).filter(|_| !is_passed);
+            assert_eq!(store.lock().live().remove("f-wal"), expected);
+        });
+    }
+}
+
+#[test]
+fn the_next_holder_finds_a_log_that_is_still_open() {
+    with_seeds(5, async |store| {
+        let (here, log) = with_a_log(&store, "f-wal").await;
+        here.add(log, "er");
+        here.volume.close_handle(here.find("f").await.unwrap(), 1);
+        pass(2000).await;
+        assert!(store.lock().leases.is_empty());
+        assert_eq!(store.lock().live()["f-wal"], b"older");
+    });
+}
+
 #[test]
 fn a_locked_file_stays_locked_under_a_new_name() {
     with_seeds(5, async |store| {

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Volume;
-use crate::journal::{Attempt, Change, Contents, Token};
+use crate::journal::{Attempt, Change, Contents, Token, UnderLease};
 use crate::order::{Coming, Progress};
 use crate::remote::{Label, Request, Save, Stored, Turn, Uploaded};
 use crate::{Error, Result};
@@ -104,9 +104,11 @@ impl Volume {
                 drop(commits);
                 // The name may be the next holder's to write, so these bytes become a conflict's copy.
                 return match self.inspect(job).await? {
-                    Outcome::Overtaken { latest, .. } => {
-                        Ok(Outcome::Overtaken { latest, is_live: true, theirs: None })
-                    }
+                    Outcome::Overtaken { latest, is_live, .. } => Ok(Outcome::Overtaken {
+                        latest,
+                        is_live: is_live || !change.is_removal,
+                        theirs: None,
+                    }),
                     outcome => Ok(outcome),
                 };
             }
@@ -172,18 +174,18 @@ impl Volume {
             let turn = Turn { after: lead.request.clone(), on_sent: &on_sent };
             let is_first = std::ptr::eq(stage, &job.stages[0]);
             job.may_apply.fetch_or(is_first, Relaxed);
+            let lease = self.lease_of(job.token);
             let result = if stage.saves() {
                 let label =
                     Some(Label { token: job.token, attempt: stage.attempt, replaces: Some(replaces) });
                 let (attributes, uploaded) = (*attributes, uploaded.clone());
-                let needs_lease = !is_removal && self.was_written_under_lease(job.token, path);
                 let saved = self
                     .remote
-                    .save(Save { path, replaces, attributes, contents, uploaded, label, needs_lease }, turn);
+                    .save(Save { path, replaces, attributes, contents, uploaded, label, lease }, turn);
                 let revision = stage.attempt.revision;
                 saved.await.map(|(number, content)| Outcome::Saved { revision, number, content })
             } else {
-                self.remote.remove(path, replaces, turn).await.map(|()| Outcome::Removed)
+                self.remote.remove(path, replaces, lease, turn).await.map(|()| Outcome::Removed)
             };
             self.note_progress(place, if result.is_ok() { Progress::Applied } else { Progress::Unsent });
             if !matches!(result, Err(Error::Early)) {
@@ -195,10 +197,8 @@ impl Volume {
         }
     }
 
-    fn was_written_under_lease(&self, token: Token, path: &str) -> bool {
-        let state = self.state.lock();
-        let written = state.pending.get(token).and_then(|entry| entry.under_lease.as_ref());
-        written.is_some_and(|(leased, _)| leased == path)
+    fn lease_of(&self, token: Token) -> Option<UnderLease> {
+        self.state.lock().pending.get(token)?.lease().cloned()
     }
 
     fn note_progress(&self, place: Option<u64>, progress: Progress) {

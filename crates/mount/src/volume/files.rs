@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keel::exact::CONTENT_BYTES;
-use keel::exact::lease::LeaseKind;
 use keel::{Attributes, Timestamp};
 use rustix::io::Errno;
 
@@ -164,8 +163,7 @@ impl Volume {
     /// Applies events to a node's change, which is begun if there is none.
     pub(super) fn alter(&self, state: &mut State, inode: Inode, events: Vec<Event>) -> Result<()> {
         self.keep_unread(state, inode, &events)?;
-        let is_under_lease =
-            state.locked.get(&inode).is_some_and(|file| file.lease == Some(LeaseKind::Exclusive));
+        let leased = self.lease_before_edit(state, inode);
         let (State { tree, pending, failures, .. }, now) = (state, self.remote.now());
         let node = tree.node_mut(inode)?;
         if let Standing::Unlinked(change) = &mut node.standing {
@@ -184,6 +182,7 @@ impl Volume {
             };
             let mut all = Vec::from_iter(first.map(|event| (token, event)));
             all.extend(pending.follows(token));
+            all.extend(leased.map(|event| (token, event)));
             all.extend(events.into_iter().map(|event| (token, event)));
             // A file that is changed by its name, as by `truncate` or `touch`, is finished at once.
             if node.writers == 0 && node.folder.is_none() {
@@ -193,9 +192,6 @@ impl Volume {
             pending.record(all, now)?;
             let entry = pending.entry(token);
             entry.is_inherited = false;
-            if is_under_lease && node.lost_path.is_none() {
-                entry.under_lease = Some((entry.change.path.clone(), entry.change.revision));
-            }
             (entry.inode, node.attributes) = (Some(inode), entry.change.attributes);
             if node.token.replace(token).is_none() {
                 self.schedule(pending, token, now + SETTLE);

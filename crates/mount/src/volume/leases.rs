@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::locks::ASK_EVERY;
 use super::names::RACES;
 use super::{State, Volume};
+use crate::journal::{Change, Event, Token, UnderLease};
 use crate::remote::{Holder, LeaseName};
 use crate::tree::{Inode, folder_of, folders_of};
 use crate::{Error, Result};
@@ -84,6 +85,12 @@ impl Volume {
     }
 
     async fn take(&self, name: &LeaseName, lease: &mut Lease) -> Result<()> {
+        // What rests on an earlier lease must be judged by that one, and a lost lock's holder may go on writing.
+        if self.state.lock().has_lost_lock_at(&name.path) {
+            return Err(Error::Leased(Rival::File));
+        }
+        let earlier = self.state.lock().pending.under_lease(&name.path);
+        self.flush(earlier).await.or_else(Error::unless_conflict)?;
         let began = self.remote.now();
         let before = std::mem::replace(&mut lease.tenure, Tenure::Unknown);
         if let Err(error) = self.ask_for(name, lease, Want::Take).await {
@@ -140,6 +147,20 @@ impl Volume {
                 result => return result,
             }
         }
+    }
+
+    /// The event that comes before an edit of this file, if that rests on an exclusive lease, even one that is lost.
+    pub(super) fn lease_before_edit(&self, state: &State, inode: Inode) -> Option<Event> {
+        let node = state.tree.node(inode).ok().filter(|node| node.lost_path.is_none())?;
+        let is_exclusive =
+            |inode: &Inode| state.locked.get(inode).is_some_and(|it| it.lease == Some(LeaseKind::Exclusive));
+        let path = match UnderLease::database_of(&node.path) {
+            Some(database) if state.locked_at(database).any(|it| is_exclusive(&it)) => database,
+            _ if is_exclusive(&inode) => &node.path,
+            _ => return None,
+        };
+        let after = state.change_of(node).map_or(Change::FIRST, |change| change.revision);
+        Some(Event::Leased(UnderLease { path: path.into(), holder: self.settings.holder?, after }))
     }
 
     fn holder(&self) -> Result<Holder> {
@@ -293,9 +314,9 @@ impl Volume {
             None => None,
         };
         let mut result = match saved {
-            // A file that Keel refuses may stay pending for good. Only the locked one keeps the lease then.
+            // A file that Keel refuses may stay pending for good. Only a guarded one keeps the lease then.
             Some(Err(error @ Error::Unavailable(_))) => Err(error),
-            Some(Err(error)) if self.state.lock().pending.saves().has(&name.path) => Err(error),
+            Some(Err(error)) if !self.state.lock().guarded_by(&name.path).is_empty() => Err(error),
             Some(_) => self.end_lease(&name, &mut lease).await,
             None if lease.saving.is_none() && now >= lease.last_used + 2 * TICK => {
                 let saving = self.clone().save_what_was_guarded(name.path.clone(), lease.files.clone());
@@ -320,7 +341,7 @@ impl Volume {
         let tokens = {
             let state = self.state.lock();
             let removals = state.pending.removals().below("").map(|(_, token)| token);
-            Vec::from_iter(removals.chain(state.pending.saves().at(&path)))
+            Vec::from_iter(removals.chain(state.guarded_by(&path)))
         };
         let (own, others) = tokio::join!(self.flush(tokens), self.flush_finished());
         own.or_else(Error::unless_conflict).and(others)
@@ -333,6 +354,10 @@ impl State {
         self.leased().filter_map(|(inode, path)| {
             Some((inode, LeaseName { path: path.into(), kind: self.locked[&inode].lease? }))
         })
+    }
+
+    fn guarded_by(&self, path: &str) -> BTreeSet<Token> {
+        BTreeSet::from_iter(self.pending.saves().at(path).chain(self.pending.under_lease(path)))
     }
 
     fn lose_locks(&mut self, name: &LeaseName) {

@@ -379,6 +379,15 @@ impl State {
         Some(node.lost_path.as_ref().unwrap_or(&node.path))
     }
 
+    /// The files of this name that have locks, even lost ones.
+    pub(super) fn locked_at(&self, name: &str) -> impl Iterator<Item = Inode> {
+        self.locked.keys().copied().filter(move |inode| self.lock_name(*inode) == Some(name))
+    }
+
+    pub(super) fn has_lost_lock_at(&self, name: &str) -> bool {
+        self.locked_at(name).any(|inode| self.locked[&inode].is_lost)
+    }
+
     /// The files that keep a lease or a share, with their names.
     pub(super) fn leased(&self) -> impl Iterator<Item = (Inode, &str)> {
         let inodes = self.locked.keys().copied().filter(|inode| self.has_lease(*inode));

@@ -170,7 +170,7 @@ impl Volume {
                 contents,
                 uploaded: None,
                 label: None,
-                needs_lease: false,
+                lease: None,
             };
             match self.remote.save(save, Turn::ANY).await {
                 Err(Error::Conflict) => {}
@@ -246,7 +246,7 @@ impl Volume {
                 let label = Label { token: token_of_copy(&file), attempt, replaces: Some(replaces) };
                 self.remote.copy(&file, replaces, label).await?;
             }
-            self.remote.remove(&file.from, file.version, Turn::ANY).await
+            self.remote.remove(&file.from, file.version, None, Turn::ANY).await
         };
         steps.await.or_else(Error::unless_conflict)
     }

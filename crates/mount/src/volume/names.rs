@@ -108,7 +108,7 @@ impl Volume {
                     contents: &Contents::default(),
                     uploaded: None,
                     label: None,
-                    needs_lease: false,
+                    lease: None,
                 };
                 match self.remote.save(save, Turn { after: after.clone(), ..Turn::ANY }).await {
                     Err(Error::Conflict) => races += 1,
@@ -195,6 +195,7 @@ impl Volume {
         if node.token.is_none() {
             events.push((token, Event::Begun(change.clone())));
         }
+        events.extend(self.lease_before_edit(state, inode).map(|event| (token, event)));
         // A folder that is not held may be in Keel by its files alone, so its removal hides it until those are gone.
         let may_be_in_keel = change.replaces.is_some()
             || !change.in_doubt.is_empty()

@@ -31,7 +31,6 @@ impl Volume {
         let (path, inode) = (entry.change.path.clone(), entry.inode);
         match outcome {
             Outcome::Saved { revision, number, content } => {
-                entry.under_lease.take_if(|(_, written)| *written <= revision);
                 let is_done = revision >= entry.change.revision && !entry.change.is_removal;
                 let has_new_bytes = entry.change.contents.unchanged().is_none();
                 state.pending.record(vec![(token, Event::Saved { revision, number, content })], now)?;

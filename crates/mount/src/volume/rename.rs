@@ -365,7 +365,7 @@ impl Volume {
                     contents,
                     uploaded: None,
                     label: None,
-                    needs_lease: false,
+                    lease: None,
                 },
                 Turn::ANY,
             )

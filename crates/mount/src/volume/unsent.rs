@@ -10,7 +10,7 @@ use rustix::io::Errno;
 
 use super::{State, Volume};
 use crate::Result;
-use crate::journal::{Change, Event, Token};
+use crate::journal::{Change, Event, Token, UnderLease};
 use crate::order::SETTLE;
 use crate::pending::Pending;
 use crate::tree::Inode;
@@ -155,8 +155,11 @@ impl Pending {
         }
         let replaced = Event::Replaced(new.change.contents.clone(), new.change.attributes);
         let (inode, closed) = (new.inode, Event::Closed(self.number_for(heir)));
+        let lease = new.lease().map(|lease| UnderLease { after: old.change.revision, ..lease.clone() });
+        let mut events = Vec::from_iter(lease.map(|lease| (heir, Event::Leased(lease))));
+        events.extend([(token, Event::Ended), (heir, replaced), (heir, closed)]);
         let early_upload = self.entry(token).early_upload.take();
-        self.record(vec![(token, Event::Ended), (heir, replaced), (heir, closed)], now).ok()?;
+        self.record(events, now).ok()?;
         let entry = self.entry(heir);
         (entry.inode, entry.early_upload) = (inode, early_upload);
         Some(heir)
