@@ -62,6 +62,34 @@ On a busy machine, a new secondary of a forged ring with 4 million files answere
 - **Two slow paces in a row doubled the lag,** and followers left honest parents.
 - **A state whose terms cannot be read passes for a fork,** so a keeper fetches those before it skips.
 
+## Two trials that failed afterwards
+
+Both passed or failed by their seed, so each cure was judged on six seeds of `cargo xtask sim caches`.
+
+**A late follower abroad was never passed over.** At the site with no member, with two slow followers at every site, reads took 376 ms for 11 s. The client had passed over its own site, and asked the follower at the nearest member's.
+A late read then hedged to its own site, in case that was cut off. That was slow too, so no hedge won, and only a hedge that wins counts against a server. The hedges also spent the tokens without which the sound spare is not tried.
+A read now suspects that it is cut off only if a server that it asked is silent. The worst p99 of six seeds is 184 ms, against a bar of 200.
+
+**A follower served a header 2 s old** under a parent that drops half of its messages. It had begun to replay, and each lost fetch held its pushes for a second. An answer in between cleared the count of failures.
+
+| cure, each on top of the last that was kept | seeds of six that meet the bar |
+|---|---|
+| Leave a secondary that ignores one such fetch, and stop waiting for a parent that was left | 4 |
+| Ask a parent on probation for the prompt pace. Not kept. | 4, with the same figures |
+| That, and count the lag that a parent has already had against its slow pace. Not kept. | 3 |
+| Fetch again as soon as a push is seen to be lost, and count that as a gap | 6 |
+
+The two that failed came from a wrong guess, that the liar hid in the slow pace. The followers had readers, and so the prompt pace already.
+A minute's ban for an ignored fetch was not built. An honest parent is that late when its member is, and each child would then become a keeper at that member.
+
+## The tests that had become weaker
+
+A second model read them again.
+
+- **The storm with a power cut** has its cut back. Its seed no longer damages an index, but a test in `seats/restores.rs` does that on purpose, to each member.
+- **The slow parent** was tested only for a fill. A secondary still copies the catalog, and no test failed without the rule that leaves a slow parent then. The old test is back, on the catalog.
+- **The trial of caches** runs with read followers, at the old bar, and with unread ones. Those may lag by 500 ms more, as rule Q10 allows, and must meet the old bar 200 ms after readers come.
+
 ## Limits, and next steps
 
 1. Measure the keeper of a huge ring on an idle machine. Each round of a replay repeats the dry runs of all that waits, and should keep their progress.
