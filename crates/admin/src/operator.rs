@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use futures_util::future::{Either, join, join_all, select};
 use keel_client::Class;
+use keel_proof::catalog::{Record, announcement_key};
 use keel_proof::{
-    Command, Directory, Epoch, EpochChange, LayoutProof, Op, Order, ProvenOrder, RingId, SecretKey, ServerId,
-    Verifier,
+    Command, Directory, Epoch, EpochChange, Found, Height, LayoutProof, Op, Order, ProvenOrder, Query,
+    RingId, SecretKey, ServerId, Verifier,
 };
 use keel_wire::admin::{Instruction, Report};
 use keel_wire::reply::Reply;
 
 use crate::grounds::CLOCK_SLACK;
 use crate::moves::POLL;
-use crate::{Error, Heard, Question, RingSurvey, Transport};
+use crate::{Error, Heard, Question, RingSurvey, Survey, Transport};
 
 /// How long to wait for a new epoch's first certificate. An idle ring certifies a header about once a second.
 const EPOCH_BEGINS: Duration = Duration::from_secs(5);
@@ -205,14 +206,33 @@ impl<T: Transport> Operator<T> {
         loop {
             let result = self.transport.submit(op.clone()).await;
             let is_unanswered = result.as_ref().is_err_and(|error| error.class() == Class::Unavailable);
-            if !is_unanswered
-                || self.transport.now() > patience
-                || !self.survey().await.rings[&RingId::CATALOG].has_quorum()
-            {
+            if !is_unanswered || self.transport.now() > patience {
                 return result;
+            }
+            let survey = self.survey().await;
+            if !survey.rings[&RingId::CATALOG].has_quorum() {
+                return result;
+            }
+            if self.is_old_news(&survey, &op).await {
+                return Ok(());
             }
             self.transport.pause(POLL).await;
         }
+    }
+
+    /// Whether this is an announcement that the catalog already has, as from the balancer. It would change nothing, so
+    /// the members cannot make a faulty leader order it.
+    async fn is_old_news(&self, survey: &Survey, op: &Op) -> bool {
+        let Op::Announce { ring, epoch_changes } = op else { return false };
+        let Some(newest) = survey.rings.get(ring).map(RingSurvey::committee) else { return false };
+        let query = Query::Latest(announcement_key(*ring));
+        let Ok((Found::Version(Some(version)), _)) =
+            self.read(&survey.rings[&RingId::CATALOG], Height(0), query).await
+        else {
+            return false;
+        };
+        matches!(Record::from_metadata(&version.metadata), Some(Record::Announcement(it)) if it.committee == *newest)
+            && epoch_changes.iter().all(|change| change.ends().is_ok_and(|epoch| epoch < newest.epoch))
     }
 
     /// Announces each ring that has entered an epoch under the catalog's present administrators. It first waits a

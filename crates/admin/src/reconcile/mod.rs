@@ -317,7 +317,12 @@ impl<T: Transport> Operator<T> {
 
     /// Asks every member, and returns the highest answer that is no lower than `floor`, nor than what the survey saw. The
     /// answer has the ring's epoch changes since its founding. No user's floor is involved, since that may be lost.
-    async fn read(&self, ring: &RingSurvey, floor: Height, query: Query) -> Result<(Found, Answer), Error> {
+    pub(crate) async fn read(
+        &self,
+        ring: &RingSurvey,
+        floor: Height,
+        query: Query,
+    ) -> Result<(Found, Answer), Error> {
         let (committee, patience) = (ring.committee(), self.transport.now() + PATIENCE);
         let floor = floor.max(ring.certificate().map(|it| it.header.height).unwrap_or_default());
         let read = Read {

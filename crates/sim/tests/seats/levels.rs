@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keel_adversary::Attack;
 use keel_proof::{RingId, Ruleset};
 use keel_sim::{Sim, key};
 
@@ -57,4 +58,19 @@ fn e11_the_rings_follow_the_catalog_although_the_command_has_died() {
     assert!(sim.run_until(secs(10), |sim| are_all_at(sim, Ruleset::MADE_UP)));
     let latest = save(sim, 0, 100);
     audit(sim, latest);
+}
+
+/// The second command begins with the same directory as the first, and so announces each ring again.
+#[test]
+fn e11_a_faulty_leader_of_the_catalog_cannot_fail_a_command_whose_rings_another_has_announced() {
+    let sim = &mut cluster(1, []);
+    roll(sim, Ruleset::MADE_UP);
+    let first = begin_to_finish(sim);
+    assert!(matches!(sim.finish(&first, secs(15)), Some(Ok(()))));
+    let liar = sim.leader(RingId::CATALOG);
+    sim.attack(&[liar], Attack::CrowdOut);
+    sim.run_for(secs(2));
+    let second = begin_to_finish(sim);
+    assert!(matches!(sim.finish(&second, secs(120)), Some(Ok(()))));
+    assert!(sim.history.calls.last().is_some_and(|call| call.told().is_none()), "the attack had no effect");
 }
