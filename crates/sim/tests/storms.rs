@@ -84,6 +84,11 @@ fn a_recovery_ends_once_the_secondary_that_it_blames_is_named() {
 }
 
 #[test]
+fn an_upgrade_is_finished_once_the_catalog_that_waits_for_the_operator_is_recovered() {
+    assert_eq!(storm(20_008_194, Faults::Upgrades, Detail::Nothing).verdict, Ok(()));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let reports = |()| (0..6).map(|seed| storm(seed, Faults::Any, Detail::Nothing)).collect::<Vec<_>>();
     let [first, second] = [(); 2].map(reports);

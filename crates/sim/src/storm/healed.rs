@@ -33,6 +33,14 @@ pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
     check_liveness(sim, resume_saves)
 }
 
+/// Checks that an upgrade can be finished. No earlier check needs the catalog.
+pub fn finish_upgrade(sim: &mut Sim) -> Verdict {
+    check_liveness(sim, |sim| {
+        super::upgrade::finish(sim)
+            .map_err(|violation| Late { violation, needs: vec![vec![RingId::CATALOG]] })
+    })
+}
+
 /// A check of liveness that has failed.
 struct Late {
     violation: Violation,

@@ -86,7 +86,7 @@ fn storm_with_audit(seed: u64, faults: Faults, detail: Detail, audit: fn(&mut Si
         let after_healing = ended.and_then(|()| healed::recover(&mut sim)).and_then(|recovery| {
             report.recovery = recovery;
             if faults == Faults::Upgrades {
-                upgrade::finish(&mut sim)?;
+                healed::finish_upgrade(&mut sim)?;
                 healed::recover(&mut sim)?;
             }
             healed::sustain_saves(&mut sim)
