@@ -1,5 +1,5 @@
 // Usage: copy.cjs BUCKET FROM TO NAME... Uploads these files, and downloads all that is listed. The SDK has its default settings.
-/* global require, process */
+/* global process */
 const fs = require("node:fs");
 const { pipeline } = require("node:stream/promises");
 const { S3Client, GetObjectCommand, paginateListObjectsV2 } = require("@aws-sdk/client-s3");

@@ -1,4 +1,4 @@
-"""Usage: crt_copy.py BUCKET FROM TO NAME... Uploads these files and downloads them, with the client's default settings."""
+"""Usage: crt_copy.py BUCKET FROM TO NAME... Copies these files up and down, with the client's default settings."""
 
 import os
 import sys

@@ -9,17 +9,11 @@ use super::judge::Action;
 use super::plan::Update;
 use super::record::Agreed;
 use super::{Pair, Plan};
-use crate::{Entry, Listing, Remote, Unstorable, keel_cause};
+use crate::{Entry, Listing, Unstorable, keel_cause};
 
 /// Noted among a name's requests once one has met a conflict. No later try may then take the file for its own.
 pub(super) fn conflict_mark() -> RequestId {
     RequestId(Hash::of("sync conflict 1", &()))
-}
-
-/// Where today's changes go, of a file that she saved too long ago to replace.
-pub(super) fn dated(to: &Remote) -> Remote {
-    let today = jiff::Timestamp::now().strftime("%F");
-    Remote { address: to.address.with_path(format!("{}.{today}", to.address.path)), ..*to }
 }
 
 impl Pair<'_> {

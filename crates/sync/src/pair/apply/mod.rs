@@ -11,9 +11,9 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Attributes, Class, Error, Kind, User, WHOLE, printable};
 use keel_proof::content::Content;
-use keel_proof::{Condition, Metadata, Op, Refusal, RequestId};
+use keel_proof::{Condition, Metadata, Op, RequestId};
 
-use super::adding::{conflict_mark, dated};
+use super::adding::conflict_mark;
 use super::judge::Action;
 use super::plan::{AT_ONCE, Plan, Removal, Update};
 use super::record::{Agreed, fetch_of};
@@ -292,22 +292,15 @@ impl Applier<'_> {
     }
 
     async fn add(&self, update: &Update, to: &Remote, turn: &Turn) -> Result<Copied> {
-        let name = &update.name;
-        let error = match self.save(update, to, self.pair.condition_to_add(name), turn).await {
-            Ok(copied) => return Ok(copied),
-            Err(error) => error,
-        };
-        let last = self.pair.record.borrow().get(name).filter(|_| !update.source.is_folder());
-        match (keel_cause(&error), last) {
-            (Some(Error::Conflict { .. }), _) => self.note_sent(name, conflict_mark()).await?,
-            (Some(Error::Refused(Refusal::Denied)), Some(last)) => {
-                let mut copied = self.save(update, &dated(to), Condition::Always, turn).await?;
-                copied.destination.version = last.destination.version;
-                return Ok(copied);
-            }
-            _ => {}
+        let mut saved = self.save(update, to, self.pair.condition_to_add(&update.name), turn).await;
+        // An owner has taken the file away, as one does with an inbox.
+        if let Some(Error::Conflict { live: false, .. }) = saved.as_ref().err().and_then(keel_cause) {
+            saved = self.save(update, to, Condition::Absent, turn).await;
         }
-        Err(error)
+        if let Some(Error::Conflict { .. }) = saved.as_ref().err().and_then(keel_cause) {
+            self.note_sent(&update.name, conflict_mark()).await?;
+        }
+        saved
     }
 
     async fn save(&self, update: &Update, to: &Remote, condition: Condition, turn: &Turn) -> Result<Copied> {
