@@ -290,7 +290,10 @@ impl Execution {
             }
             Op::Delete { condition } => {
                 self.authorize_write(request)?;
-                return self.write(id, request, Write::delete(*condition));
+                let lapsed = self.require_movable(request, &[])?;
+                let outcome = self.write(id, request, Write::delete(*condition))?;
+                self.pass(lapsed)?;
+                return Ok(outcome);
             }
             Op::Move(moves) => return self.move_files(id, request, moves),
             Op::DeleteFiles(files) => return self.delete_files(id, request, files),

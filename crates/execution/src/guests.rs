@@ -31,8 +31,9 @@ impl Grants {
     fn let_ask(&self, guard: &Guard) -> bool {
         let is_hers = |grant: &Grant| match guard {
             Guard::Path(path, _) => grant.covers(path) || grant.is_below(path),
-            Guard::NothingBelow(folder) | Guard::Unleased(folder) => grant.covers_all_of(folder),
-            Guard::Leased(path) => grant.covers(path),
+            Guard::NothingBelow(folder) => grant.covers_all_of(folder),
+            Guard::Unleased(folder) if folder.ends_with('/') => grant.covers_all_of(folder),
+            Guard::Leased(path) | Guard::Unleased(path) => grant.covers(path),
         };
         self.0.iter().any(is_hers)
     }

@@ -76,10 +76,13 @@ impl Execution {
     }
 
     /// Refuses moves unless their holder could take an exclusive lease of each source, and of each path that a guard names so.
+    /// A move between rings ends with a delete that has such a guard.
     pub(crate) fn require_movable(&mut self, request: &Request, moves: &[Move]) -> Step<Lapsed> {
         let mut search = Search::new(request, request.op.holder());
-        if self.state.count_of_leases(request.key.project)? > Some(0) {
-            for path in moves.iter().map(|moved| moved.from.as_str()).chain(request.op.unleased_paths()) {
+        let mut paths =
+            moves.iter().map(|moved| moved.from.as_str()).chain(request.op.unleased_paths()).peekable();
+        if paths.peek().is_some() && self.state.count_of_leases(request.key.project)? > Some(0) {
+            for path in paths {
                 self.search_path(&mut search, path, LeaseKind::Exclusive)?;
             }
         }

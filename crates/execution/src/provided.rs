@@ -60,10 +60,12 @@ impl Execution {
                 require(range.contains(&key), Refusal::SpansRings)?;
                 self.require_own_lease(request, &key)
             }
-            // The move itself looks for the leases.
-            Guard::Unleased(_) => {
-                require(matches!(request.op.plain(), Op::Move(_)), Refusal::Invalid)?;
-                require(range.has_all_below(&key), Refusal::SpansRings)
+            // The move or the delete itself looks for the leases.
+            Guard::Unleased(path) => {
+                require(matches!(request.op.plain(), Op::Move(_) | Op::Delete { .. }), Refusal::Invalid)?;
+                let is_here =
+                    if path.ends_with('/') { range.has_all_below(&key) } else { range.contains(&key) };
+                require(is_here, Refusal::SpansRings)
             }
         }
     }

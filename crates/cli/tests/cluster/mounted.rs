@@ -549,6 +549,7 @@ END
           python3 turns.py; exec 3< a/z/log; flock 3; sync a b
           test "$(keel ls -r $at | grep -v hello | xargs)" = 'z/db z/log z/n'
           exits 4 locked keel mv $at/z/log $at/z/kept; exits 1 busy mv b/z/log b/z/kept; exits 1 busy mv b/z b/y
+          exits 4 locked keel mv $at/z/log $at/z/other; exits 1 busy mv b/z/log b/z/other; exits 3 'no such file' keel stat $at/z/other
           mv a/z/log a/z/kept; exits 1 failed flock --verbose -n b/z/kept true; exec 3<&-; flock b/z/kept true
           for site in a b; do
             for _ in 1 2 3; do soon sh -Cc ": > $site/lock"; echo x >> $site/z/n; rm $site/lock; done & jobs+=($!)

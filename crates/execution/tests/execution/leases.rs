@@ -135,6 +135,21 @@ fn only_its_holder_moves_a_file_from_under_a_lease() {
 }
 
 #[test]
+fn a_lease_keeps_out_the_delete_that_ends_a_move_between_rings() {
+    for (kind, path, outcome) in [(Shared, "a/f", LOCKED), (Exclusive, "a/", MOVING)] {
+        let mut ring = Ring::with_project();
+        ring.run(OWNER, file("a/f"), save(Condition::Always, b""));
+        ring.lease(1, Take, kind, path);
+        let delete =
+            Op::Delete { condition: Condition::Always }.provided(vec![Guard::Unleased("a/f".into())]);
+        assert_eq!(ring.run(OWNER, file("a/f"), delete.clone()), outcome);
+        ring.wait(LASTS);
+        assert_eq!(ring.run(OWNER, file("a/f"), delete), saved(2));
+        assert_eq!(ring.lease(1, Renew, kind, path), LAPSED);
+    }
+}
+
+#[test]
 fn each_half_of_a_split_keeps_the_leases_that_bear_on_it() {
     let mut ring = Ring::with_project();
     for path in ["m/1", "m/9"] {

@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Error as Cause, Kind, Lister, Pick, Recency};
+use keel_proof::lease::Rival;
 use keel_proof::limits::PATH_BYTES;
-use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
+use keel_proof::provided::Guard;
+use keel_proof::{Condition, Hash, Key, Move, Op, Outcome, Refusal, VersionNumber};
 
 use super::needs::{Intent, Need};
 use super::report::{Action, Failure, Report, Step};
@@ -116,6 +118,8 @@ impl Moving {
 
         let (moves, copies): (Vec<_>, _) =
             items.into_iter().partition(|item| ends.share_a_ring(&item.file.path, &item.to));
+        let checks = stream::iter(0..copies.len()).map(|index| ends.require_unlocked(&copies[index].file));
+        checks.buffer_unordered(LOOKUPS_AT_ONCE).try_collect::<()>().await?;
         let requests = ends.destination.keel.steps(ends.destination.id(), moves, Item::as_move)?;
         Ok(Self { ends, requests, copies, markers })
     }
@@ -319,6 +323,18 @@ impl Ends {
         Ok(())
     }
 
+    /// Spares a copy whose delete the ring would refuse. The file has just been read, so no server may answer from before that.
+    async fn require_unlocked(&self, file: &Live) -> Result<()> {
+        let key = Key::new(self.source.id(), &file.path);
+        let leases = self.source.keel.user.leases(&key, Recency::NEVER_BACKWARD).await;
+        let from = self.source.address(&file.path);
+        if leases.about(&from)?.is_empty() {
+            return Ok(());
+        }
+        let rival = if file.is_folder() { Rival::Folder } else { Rival::File };
+        Err(Cause::Refused(Refusal::Leased(rival))).about(format!("did not move {from}"))
+    }
+
     async fn run_requests(&self, requests: Vec<Vec<Item>>, count_one: &impl Fn()) -> Report {
         let mut report = Report::default();
         let mut waiting = requests.into_iter();
@@ -424,9 +440,20 @@ impl Ends {
     async fn delete_copied(&self, item: Item, saved: Option<Saved>) -> Result<Option<Saved>> {
         let from = self.source.address(&item.file.path);
         let to = self.destination.address(&item.to);
-        let deleted = self.source.delete(&item.file.path, Condition::Version(item.file.version.number)).await;
+        let deleted = self.delete_unless_locked(&item.file).await;
         deleted.about(format!("{from} was copied to {to}, but its delete is not confirmed"))?;
         Ok(saved)
+    }
+
+    /// Rule X12. A folder's marker goes only after its files have.
+    async fn delete_unless_locked(&self, file: &Live) -> Result<Saved> {
+        let user = &self.source.keel.user;
+        let key = Key::new(self.source.id(), &file.path);
+        let mut delete = Op::Delete { condition: Condition::Version(file.version.number) };
+        if !file.path.ends_with('/') && user.client().checks_guards(&key) {
+            delete = delete.provided(vec![Guard::Unleased(file.path.clone())]);
+        }
+        Saved::of(user.submit(&user.prepare(key, delete)?).await?)
     }
 
     async fn delete_marker(&self, marker: Live) -> Result<Option<Saved>> {

@@ -461,6 +461,19 @@ fn another_site_cannot_rename_a_locked_file_or_its_folder() {
 }
 
 #[test]
+fn another_site_is_not_told_to_copy_a_locked_file_across_a_split() {
+    with_seeds(5, async |store| {
+        store.lock().split_at = Some("m");
+        let [(here, mine), (there, _)] = two_sites(&store, "0").await;
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        pass(1000).await;
+        assert_eq!(there.rename("f", "z", true).await.map_err(|it| it.errno()), Err(Errno::BUSY));
+        here.volume.close_handle(mine, 1);
+        assert_eq!(there.rename("f", "z", true).await, Err(Errno::XDEV.into()));
+    });
+}
+
+#[test]
 fn a_lock_in_a_snapshot_needs_no_lease() {
     with_seeds(3, async |store| {
         let [(here, mine), _] = two_sites(&store, "0").await;

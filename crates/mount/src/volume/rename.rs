@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use keel::VersionNumber;
 use keel::exact::Renaming;
+use keel::exact::lease::Rival;
 use rustix::io::Errno;
 
 use super::moves::{Moved, moving, require_room};
@@ -339,6 +340,13 @@ impl Volume {
                 Err(Error::Leased(rival)) => {
                     races -= 1;
                     self.wait_for_rival(rival, since).await?;
+                }
+                // The program would copy the file, and then remove it.
+                Err(Error::Posix(Errno::XDEV))
+                    if self.rival_of(&LeaseName::exclusive(&rename.old_path)).await?.is_some() =>
+                {
+                    races -= 1;
+                    self.wait_for_rival(Rival::File, since).await?;
                 }
                 Ok(moved) if !is_live => {
                     return self.report_namesakes(&rename.new_path).await.map(|()| moved);
