@@ -474,6 +474,31 @@ fn another_site_is_not_told_to_copy_a_locked_file_across_a_split() {
 }
 
 #[test]
+fn a_lock_file_guards_the_folders_that_are_made_and_removed_under_it() {
+    with_seeds(20, async |store| {
+        let sites = [Site::new(&store).await, Site::new(&store).await];
+        let mut has_job = false;
+        for turn in 0..12 {
+            let site = &sites[turn % 2];
+            while site.create("lock", true).await.map(|lock| site.volume.close(lock, true)).is_err() {
+                pass(20).await;
+            }
+            assert_eq!(site.find("job/part").await.is_ok(), has_job);
+            assert_eq!(site.find("job").await.is_ok(), has_job);
+            if has_job {
+                site.remove("job/part", true).await.unwrap();
+                site.remove("job", true).await.unwrap();
+            } else {
+                site.mkdir("job").await.unwrap();
+                site.mkdir("job/part").await.unwrap();
+            }
+            has_job = !has_job;
+            site.remove("lock", false).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn a_lock_in_a_snapshot_needs_no_lease() {
     with_seeds(3, async |store| {
         let [(here, mine), _] = two_sites(&store, "0").await;

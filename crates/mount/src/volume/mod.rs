@@ -118,6 +118,8 @@ struct State {
     moves: Vec<Arc<Move>>,
     /// The old and the new path of each rename that has failed with `EXDEV`. Its program may copy, and then remove.
     crossings: BTreeMap<String, String>,
+    /// The files that were made exclusively in Keel and still have their names, since any of them may be a lock.
+    lock_files: BTreeSet<String>,
     locked: locks::Locked,
     awaited_locks: Vec<(Inode, Lock)>,
     leases: leases::Leases,
@@ -175,6 +177,7 @@ impl Volume {
             walks: Default::default(),
             crossings: Default::default(),
             hiding: Default::default(),
+            lock_files: Default::default(),
             locked,
             awaited_locks: Vec::new(),
             leases,

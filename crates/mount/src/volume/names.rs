@@ -129,6 +129,7 @@ impl Volume {
         let (number, content) = saved?;
         node.stored =
             Some(Stored { number, content, attributes, time: node.changed, is_own: true, is_lost: false });
+        state.lock_files.insert(path.clone());
         state.add_new(parent, node).inspect(|_| state.tree.note_update(&path, Some(stamp)))
     }
 
@@ -145,6 +146,7 @@ impl Volume {
             }
         }
         self.save_copy_across_rings(inode).await?;
+        self.save_folders_before_unlock(inode).await?;
         let mut state = self.state.lock();
         if state.child_of_kind(parent, name, is_folder)? != inode {
             // A second try, as after `ESTALE`, would remove what another has just saved.
@@ -179,6 +181,23 @@ impl Volume {
         self.flush(copies).await.or_else(Error::unless_conflict)
     }
 
+    /// A removal follows every closed file by its place. That of a lock file must follow the changes of folders too.
+    async fn save_folders_before_unlock(&self, inode: Inode) -> Result<()> {
+        let folders = {
+            let state = self.state.lock();
+            if !state.lock_files.contains(&state.tree.node(inode)?.path) {
+                return Ok(());
+            }
+            let all = state.pending.saves().below("").chain(state.pending.removals().below(""));
+            Vec::from_iter(all.filter(|(path, _)| path.ends_with('/')).map(|(_, token)| token))
+        };
+        match self.flush(folders).await {
+            Err(error @ Error::Unavailable(_)) => Err(error),
+            // One that Keel refuses may stay pending for good.
+            _ => Ok(()),
+        }
+    }
+
     /// Removes a named node, and records these other events in the same step.
     pub(super) fn remove_with(
         &self,
@@ -207,6 +226,7 @@ impl Volume {
         state.pending.drop_hold(&change.path);
         state.bases.follow_removal(&change.path);
         state.crossings.remove(&change.path);
+        state.lock_files.remove(&change.path);
         self.after_removal(state, token);
         state.unlink(inode, change)
     }

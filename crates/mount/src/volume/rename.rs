@@ -481,6 +481,7 @@ impl Volume {
     fn move_name(&self, state: &mut State, rename: &Rename) -> Result<()> {
         let Rename { inode, from, to, old_path, new_path, .. } = rename;
         state.failures.follow_rename(old_path, new_path);
+        state.lock_files.remove(old_path);
         state.tree.take(from.0, from.1)?;
         state.tree.attach(to.0, *inode)?;
         state.tree.node_mut(*inode)?.changed = wall_time();
