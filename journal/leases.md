@@ -36,9 +36,27 @@ Another's save makes a new inode, so a program that keeps a log or a database op
 - **The kernel appends at the size that it has,** and does not ask again after `inval_inode`. A `store` of the last byte raises that size. Nothing lowers it, so a file that was opened to append and has shrunk still fails. I first stored no bytes, which the kernel ignores: appends then overwrote the other site's lines, and only the test with a real kernel showed it. So such a file now refuses an append at any other place than its end.
 - **The writer's basis is now current,** or its next write at offset 0 would leave a conflict's copy.
 
+## What a lease guards
+
+At first it guarded the saves of the locked inode, in memory. That lost SQLite's commits ([LB1](bugs/LB1.md)).
+
+| question | options | chosen |
+|---|---|---|
+| Which files | All that the mount writes while it has a lost lock; each name that begins with the locked one; `NAME-wal` and `NAME-journal` | The two logs. Any other file's version already keeps both sides' bytes, and a wider rule would turn unrelated output into conflicts' copies. A log does harm just by being there. |
+| Removals | Leave them; guard them | Guard them. A holder that wakes and closes would remove the next one's live log by its name. |
+| After a kill | The next mount's lease; the one in the journal | The journal's, with its holder, since a restart of the machine changes the holder. |
+| A lease that is taken again | A number in the guard; settle first | Settle first. A take saves all that rests on the earlier lease, and waits while a lost lock lasts here. The ring needs no change. |
+| A split between a database and its log | Refuse; renew, then save with no guard | Renew. Only a save that is held up for a minute can then pass. |
+
+## Mappings
+
+The kernel tells of a changed page only when it writes that back, so a file looked unchanged though it was not ([LB6](bugs/LB6.md)). `inval_inode` is the only way to ask, and it also drops the clean pages. So the mount asks just twice: before it gives a lease up, and before a lock gives a file other bytes.
+Asking at each unlock would write SQLite's 32 KiB `-shm` to the journal several times in a transaction. A page that is changed between that question and the kernel's refresh is refused, since it has the old version's bytes around the new ones.
+
 ## What is left
 
 - A *take* that is held up for over a minute can bring back a lease that a rival has passed and ended meanwhile. The holder's renewal then succeeds. Its saves still name their versions, so no bytes are lost. A renewal that names the number of its take would end that.
 - The limit is the project's, so one writer or guest can use it up. Hers stay for a day after she is revoked.
 - An unlock waits for its last save's answer before it ends the lease. It could follow that save by X6.
-- The guard on a holder's save is not in the journal, so the next mount after a kill saves without it.
+- A mapped file other than the locked one is like any open file: it needs `msync` before the unlock.
+- A mount that is killed while it waits in `inval_inode` for a page may hang until `umount -f`. That is by reading; nobody has seen it.
