@@ -73,7 +73,8 @@ impl Mount {
     ) -> Result<Self> {
         let exact = Exact::new(project.clone());
         let is_fixed = project.is_read_only();
-        let may_write = !is_fixed && exact.may_write(&options.top).await?;
+        let may_write_anywhere = !is_fixed && exact.may_write_anywhere().await?;
+        let may_write = may_write_anywhere || (!is_fixed && exact.may_write(&options.top).await?);
         let only_reads = options.is_read_only || is_fixed;
         let about = About {
             identity: if only_reads { READER } else { exact.identity() },
@@ -96,6 +97,7 @@ impl Mount {
                 _ => Recency::WithinASecond,
             },
             trusts_links: options.trusts_links,
+            may_save_links: may_write_anywhere,
             holder: Some(Holder(journal.name_of_mount(&options.journals)?)).filter(|_| may_write),
             is_writable: may_write && !only_reads,
             tell: Box::new(move |notice| {

@@ -583,6 +583,17 @@ END
 }
 
 #[test]
+fn a_guest_locks_commits_and_renames_in_her_folder_and_is_told_at_once_that_she_makes_no_link() {
+    run(r#"
+        keel admin invite bob --yes; bob() { KEEL_HOME=$PWD/bob keel "$@"; }; bob login bob.invite
+        echo one | keel cp - keel://demo/p/m/old/f; keel share keel://demo/p/m/ bob --right write
+        bob mount -b keel://demo/p/m g; mv g/old g/new; exits 1 'not permitted' ln -s new g/link
+        exec 3>> g/new/f; flock 3; exits 4 locked keel mv keel://demo/p/m/new/f keel://demo/f; echo two >&3; exec 3>&-
+        git init g/r; git -C g/r -c user.name=bob -c user.email=bob@example.org commit --allow-empty -m first
+        bob unmount g; keel cp -r keel://demo/p/m back; git -C back/r log | grep first; test "$(xargs < back/new/f)" = 'one two'"#);
+}
+
+#[test]
 fn a_mount_of_an_earlier_state_opens_no_version_that_was_erased_since_it_read_it() {
     run(r#"
         keel snapshot create keel://demo s; echo clean | keel cp - keel://demo/hello.txt

@@ -166,10 +166,16 @@ impl Exact {
         keel.remembering(list).await
     }
 
+    /// Whether the user has the right to write in the whole project, as no guest has.
+    pub async fn may_write_anywhere(&self) -> Result<bool> {
+        let right = self.project.keel.user.right(self.project.record.id, Recency::NEVER_BACKWARD).await?;
+        Ok(right.ok_or(Cause::Denied)? >= Right::Write)
+    }
+
     /// Whether the user has the right to write in this folder, or in one below it.
     pub async fn may_write(&self, folder: &str) -> Result<bool> {
         let (user, id) = (&self.project.keel.user, self.project.record.id);
-        if user.right(id, Recency::NEVER_BACKWARD).await?.ok_or(Cause::Denied)? >= Right::Write {
+        if self.may_write_anywhere().await? {
             return Ok(true);
         }
         let grants = user.own_grants(&Key::new(id, folder), Recency::NEVER_BACKWARD).await?;

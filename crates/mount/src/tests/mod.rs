@@ -88,8 +88,15 @@ impl Site {
         let tell = Box::new(move |notice| told.lock().push(notice));
         let holder = Some(Holder(crc_fast::crc64_nvme(journal.path().as_os_str().as_encoded_bytes())));
         let fake = Arc::new(Fake::new(store, holder));
-        let settings =
-            Settings { top: top.into(), recency, trusts_links: false, is_writable: true, holder, tell };
+        let settings = Settings {
+            top: top.into(),
+            recency,
+            trusts_links: false,
+            may_save_links: true,
+            is_writable: true,
+            holder,
+            tell,
+        };
         let (volume, tasks) = Volume::start(fake.clone(), journal.path(), settings).await.unwrap();
         Self { volume, tasks, fake, journal, notices }
     }

@@ -69,6 +69,8 @@ pub struct Settings {
     pub top: String,
     pub recency: Recency,
     pub trusts_links: bool,
+    /// A guest may not. Her link would be refused only later, and hold up all her later changes.
+    pub may_save_links: bool,
     pub is_writable: bool,
     /// `None` if the user may not write, and so can save no lease.
     pub holder: Option<Holder>,

@@ -38,7 +38,10 @@ impl Volume {
         let (kind, mode) = match new {
             New::File { mode, .. } => (Kind::File, mode),
             New::Folder { mode } => (Kind::Folder, mode),
-            New::Link { .. } => (Kind::Link, 0),
+            New::Link { .. } if self.settings.may_save_links => (Kind::Link, 0),
+            New::Link { .. } => {
+                return Err(Error::Refused(Errno::PERM, "a guest may save no symbolic link".into()));
+            }
         };
         let (path, time) = (self.state.lock().new_path(parent, name, kind)?, wall_time());
         let node = Node::new(path, Attributes::new(kind, mode, time), time, None);
