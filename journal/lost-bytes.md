@@ -28,14 +28,15 @@ Now only the operator's commands pass over them, and they say to salvage the dis
 |---|---|
 | Sweep the project once the index is lost | The least code. But if one disk is missing at every member, as after a bad change of their mounts, that would turn an outage into a loss. |
 | Spare what was unmarked when the loss was found | It races with the erasures, and needs a durable list. |
-| **Discard only the chunks that a dropped version names** | Chosen. Expired versions had notes already (rule F10). Erased ones now get one too, without their labels. |
+| Discard only the chunks that a dropped version names | Built, and taken back. We knew that a dropped version may share chunks with the lost one, and thought it rare. A log that is saved again shares nearly all, and a tester lost one within minutes ([UP5](bugs/UP5.md)). |
+| The same, but spare the lost file's own versions | A copy, a move or a rotated log shares chunks under another name. It would only make the loss rarer. |
+| The same, but only versions of one chunk | A large file's last chunk can be just such a one. |
+| **Take nothing until the index is back, or its version has gone** | Chosen. [CU3](bugs/CU3.md) is open again. The owner ends it by erasing the lost version, which is her word that it will not come back. |
 
-A note stays for ten minutes in such a project, since a receipt's lease may hold its chunks for five.
+A safe rule needs to know the lost version's chunks without its index. A second copy of each index, on another disk than the packs, would give that.
 
 ## What is left
 
-- A dropped version may share chunks with the lost one, and those go. If the index then comes back without them, that file is still lost.
-- Abandoned uploads and staged files of that project stay until the loss ends.
 - While any former member is silent and not removed, nothing counts as lost.
 - A ring with lost bytes has no mark, and makes a full pass after each rest of 30 s. The next step is to keep the lost chunks' ids with the mark, and ask only for those.
 - A leaver of such a ring keeps its copy until the lost version has expired or been erased.

@@ -1,6 +1,6 @@
-# CU3: one lost file kept a project's erased versions
+# CU3: one lost file keeps a project's erased versions
 
-**State:** fixed
+**State:** open
 
 ## How it showed
 
@@ -8,12 +8,16 @@ A model removed the packs of one 8 MB file from all four members, and then erase
 
 ## Cause
 
-A version whose index is lost cannot be walked, so nothing says which chunks are its own. The sweep then left out the whole project.
+A version whose index is lost cannot be walked, so nothing says which chunks are its own. The sweep then leaves out the whole project.
 
-## Fix
+## Why it is not fixed
 
-Once every server has denied the index, the sweep takes the chunks of expired and erased versions by name. See [lost bytes](../lost-bytes.md).
+It was, for two hours: the sweep took the chunks of dropped versions by name. That deleted chunks of a live version ([UP5](UP5.md)), and no rule can tell the two apart without the index.
+Erasing the lost version lets the sweep go on. See [lost bytes](../lost-bytes.md).
 
 ## Tests
 
-`lost_bytes::dropped_versions_go_beside_a_lost_index_and_its_own_chunks_stay`, in the simulator.
+`audit/bugs/CU3.sh` is expected to fail. It waits 70 s, as it did before the fix.
+
+The fix's test in the simulator allowed 500 s, and so did not show what the script asks. A receipt's lease holds a large save's chunks for 300 s, so its large versions could not have gone sooner.
+But its small one, like the script's, has no receipt, and should have kept the 70 s.

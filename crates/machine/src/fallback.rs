@@ -1,8 +1,7 @@
 //! Rule F10: a member frees an expired version only once it has every file's latest bytes, and an erased one at once.
 //!
 //! A ring expires versions without knowing whose disks have which bytes. So a member notes each version that expires as a
-//! *fallback*, outside the state, and its collector spares that version's chunks. An erased version is noted too, but only so
-//! that the collector knows its chunks by name.
+//! *fallback*, outside the state, and its collector spares that version's chunks.
 
 use std::fmt;
 
@@ -59,9 +58,9 @@ impl Jump {
         })
     }
 
-    /// Visits the versions that were dropped between the two states, as far as those can be read.
+    /// Visits the versions that have expired between the two states, as far as those can be read.
     pub fn each_fallback(&self, disk: &dyn Disk, mut visit: impl FnMut(Fallback)) {
-        self.from.each_dropped(&self.to, &self.range, |key, version| {
+        self.from.each_expired(&self.to, &self.range, |key, version| {
             let fallback = Fallback { key, version, expired: self.to_time };
             if fallback.has_bytes(disk) {
                 visit(fallback);

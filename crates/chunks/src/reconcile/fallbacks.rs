@@ -1,31 +1,17 @@
 //! The step of a pass between its walk and its sweep. If the walk has found content missing, it looks whether that is any
 //! file's latest. It then forgets the [fallbacks](Fallback) that may go, and marks the chunks of the rest (rule F10).
 
-use std::collections::BTreeSet;
-use std::time::Duration;
-
 use keel_machine::{Disk, Fallback, Snapshot, Write, is_whole};
 use keel_proof::content::ChunkId;
 use keel_proof::map::MissingNode;
 use keel_proof::state::Bookmark;
-use keel_proof::{Hash, ProjectId, RingId, Time};
+use keel_proof::{Hash, RingId, Time};
 
 use super::wholeness::{Horizon, Lack};
 use crate::by_size::PIECE_VERSIONS;
-use crate::periods::RECEIPT_LIFETIME;
 
 /// How many fallbacks one read reviews.
 const PAGE: usize = 256;
-
-/// A receipt's lease may outlast its version, so in a project that cannot be swept a note names its chunks for this long.
-const NAMED_FOR: Duration = RECEIPT_LIFETIME.saturating_mul(2);
-
-/// The projects with a missing index. Only the chunks that a note names can be told from those below that index.
-pub struct Unswept {
-    pub projects: BTreeSet<ProjectId>,
-    /// Whether the pass will discard those.
-    pub takes_dropped: bool,
-}
 
 /// What is read next.
 #[derive(Clone)]
@@ -41,8 +27,6 @@ pub enum Stage {
 pub struct Findings {
     pub writes: Vec<Write>,
     pub needed: Vec<ChunkId>,
-    /// The chunks of the fallbacks that may go, in the [`Unswept`] projects.
-    pub dropped: Vec<ChunkId>,
     pub spared: Spared,
     pub lack: Option<Lack>,
     /// `None` after the last read.
@@ -107,11 +91,10 @@ impl Stage {
         ring: RingId,
         seats: &[Snapshot],
         horizon: &Horizon,
-        unswept: &Unswept,
     ) -> Option<Findings> {
         match self {
             Self::Finding(snapshot, from, newest) => find(disk, snapshot, from, *newest).ok(),
-            Self::Reviewing(after) => review(disk, ring, seats, *after, horizon, unswept),
+            Self::Reviewing(after) => review(disk, ring, seats, *after, horizon),
         }
     }
 }
@@ -145,7 +128,6 @@ fn review(
     seats: &[Snapshot],
     after: Option<Hash>,
     horizon: &Horizon,
-    unswept: &Unswept,
 ) -> Option<Findings> {
     let own = seats.iter().find(|it| it.ring() == ring)?;
     let page = disk.fallbacks_after(after, PAGE)?;
@@ -160,20 +142,13 @@ fn review(
             continue;
         }
         let seat = seats.iter().find(|it| it.epoch_chain.committee().range.contains(&fallback.key));
-        let time = seat.unwrap_or(own).certificate.header.time;
         if !is_needed(&fallback, seat, disk, horizon).ok()? {
-            let mut is_done = !unswept.projects.contains(&fallback.key.project) || !fallback.has_bytes(disk);
-            if !is_done && unswept.takes_dropped {
-                findings.dropped.extend(fallback.chunks(disk));
-                is_done = time.since(fallback.expired) > NAMED_FOR;
-            }
-            if is_done {
-                findings.writes.push(Write::DropFallback(fallback.id()));
-            }
+            findings.writes.push(Write::DropFallback(fallback.id()));
             continue;
         }
         findings.needed.extend(fallback.chunks(disk));
         // The ring may have taken back a leap of its time (rule H5).
+        let time = seat.unwrap_or(own).certificate.header.time;
         if fallback.expired > time {
             fallback.expired = time;
             findings.writes.push(Write::KeepFallback(fallback.clone().into()));

@@ -4,8 +4,7 @@
 //! A *pass* is a mark and sweep. It lists the kept chunks in the index's order, walks all the ring's versions, marks
 //! their chunks as needed, and [refills](crate::refill) those that are missing. It then sweeps
 //! the disk and discards the unmarked chunks, even if some chunks are missing, or a full disk could never be emptied.
-//! Only a project with a missing index chunk is left out, since that index may list any of its chunks. If no server has the
-//! index, the chunks of that project's dropped versions go all the same, by name. The sweep also leaves out the
+//! Only a project with a missing index chunk is left out, since that index may list any of its chunks. So are the
 //! versions that have expired (`expiries`), until this server has every file's latest bytes (`wholeness`, `fallbacks`).
 //! The store's background thread makes all its reads.
 //!

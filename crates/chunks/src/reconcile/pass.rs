@@ -12,7 +12,7 @@ use keel_proof::{Block, Hash, Key, KeyRange, Op, ProjectId, Request, RingId, Tim
 use keel_wire::admin::{Copying, Inventory};
 
 use super::expiries::Expiries;
-use super::fallbacks::{Findings, Spared, Stage, Unswept};
+use super::fallbacks::{Findings, Spared, Stage};
 use super::marks::Tally;
 use super::needed::Needed;
 use super::wholeness::{Horizon, Lack};
@@ -39,9 +39,6 @@ const MOST_EARNED: usize = 256 * STEPS;
 /// If more moved contents than this wait to be marked, the pass skips its sweep and is tried again.
 const MOST_MOVED: usize = 256 * 1024;
 
-/// A pass takes about this many dropped chunks out of the projects that it cannot sweep. The rest wait for the next.
-const MOST_DROPPED: usize = 64 * 1024;
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     CheckAndCollect,
@@ -65,8 +62,6 @@ pub struct Pass {
     pub unwalked: BTreeSet<ProjectId>,
     /// Whether something that is missing, here or in a neighbour, is not known to be lost (rule M7).
     may_come: bool,
-    /// The chunks of those projects' expired and erased versions, which the sweep takes all the same.
-    dropped: BTreeSet<ChunkId>,
     /// The ring's total of released bytes when the pass began.
     pub released: u64,
     next_tick: Instant,
@@ -150,7 +145,6 @@ impl Pass {
             in_doubt: false,
             unwalked: BTreeSet::new(),
             may_come: false,
-            dropped: BTreeSet::new(),
             released: ctx.seats.get(ring)?.state.released_bytes().unwrap_or_default(),
             next_tick: Instant::default(),
             earned: 0,
@@ -318,14 +312,10 @@ impl Pass {
                 let seats = Vec::from_iter(
                     ctx.seats.rings().filter(|_| stage.is_some()).filter_map(|it| ctx.seats.get(it).cloned()),
                 );
-                let unswept = Unswept {
-                    projects: self.unwalked.clone(),
-                    takes_dropped: self.lacks_only_lost_bytes() && self.dropped.len() < MOST_DROPPED,
-                };
                 Aside::start(class, out, move |disk| match stage {
                     // A member that has no fallback needs no step for them.
                     Some((stage, horizon)) if !stage.is_idle(disk) => {
-                        Read::Fallbacks(stage.read(disk, ring, &seats, &horizon, &unswept))
+                        Read::Fallbacks(stage.read(disk, ring, &seats, &horizon))
                     }
                     _ => Read::Swept(disk.kept_after(swept_to, STEPS)),
                 })
@@ -352,8 +342,7 @@ impl Pass {
                 self.listed_bytes += page.len() * Listing::BYTES_PER_CHUNK;
             }
             Some(Read::Piece(piece)) => self.on_piece(piece),
-            Some(Read::Fallbacks(Some(Findings { writes, needed, dropped, spared, lack, next }))) => {
-                self.dropped.extend(dropped);
+            Some(Read::Fallbacks(Some(Findings { writes, needed, spared, lack, next }))) => {
                 out.extend(writes.into_iter().map(Action::Write));
                 needed.iter().for_each(|chunk| self.needed.insert(chunk));
                 self.spared.add(spared);
@@ -425,9 +414,9 @@ impl Pass {
         }
     }
 
+    /// ⚠ A missing index may list any chunk of its project, even one of an erased version, and a lost index may come back.
     fn may_need(&self, chunk: &ChunkId) -> bool {
-        let is_dropped = !self.may_come && self.dropped.contains(chunk);
-        self.needed.contains(chunk) || self.unwalked.contains(&chunk.project) && !is_dropped
+        self.needed.contains(chunk) || self.unwalked.contains(&chunk.project)
     }
 
     /// Discards those of the next chunks on the disk that are unmarked and no longer leased.

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::schema::{Part, path_in_history, project_of, section};
 use super::{Changes, State};
 use crate::map::MissingNode;
-use crate::{Key, KeyRange, Metadata, Version, VersionNumber};
+use crate::{Key, KeyRange, Version, VersionNumber};
 
 /// Which of a file's versions were erased. It has one size, so all that are 64 or more below the newest count as erased.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -41,10 +41,11 @@ impl Changes {
         Ok(self.map.get(&section(key.project, Part::Erasures), key.path.as_bytes())?.unwrap_or_default())
     }
 
-    fn has_dropped(&self, key: &Key, number: VersionNumber) -> Result<bool, MissingNode> {
+    fn has_expired(&self, key: &Key, number: VersionNumber) -> Result<bool, MissingNode> {
         Ok(self.old_version(key, number)?.is_none()
             && self.latest(key)?.is_some_and(|latest| latest.number > number)
-            && self.pinned_version(key, number)?.is_none())
+            && self.pinned_version(key, number)?.is_none()
+            && !self.erasures(key)?.has(number.count()))
     }
 }
 
@@ -54,21 +55,17 @@ impl State {
         Ok(self.latest(key)?.is_none() || self.change().erasures(key)?.has(number.count()))
     }
 
-    /// Visits this state's versions in the range that have content, and that a later state has dropped, as far as both can
-    /// be read. An erased one comes without its metadata, and an erased project's not at all. The cost follows the changes.
-    pub fn each_dropped(&self, later: &Self, range: &KeyRange, mut visit: impl FnMut(Key, Version)) {
+    /// Visits this state's versions in the range that have content, and have expired in a later state, as far as both can
+    /// be read. The cost follows the changes.
+    pub fn each_expired(&self, later: &Self, range: &KeyRange, mut visit: impl FnMut(Key, Version)) {
         let changes = later.change();
         self.0.each_gone(&later.0, has_versions_of_files, |name, place, value| {
             if let Some(key) = file_at(name, place).filter(|key| range.contains(key))
-                && let Ok(mut version) = crate::extension::value::<Version>(value)
+                && let Ok(version) = crate::extension::value::<Version>(value)
                 && version.size() > 0
                 && !version.is_restoration()
-                && changes.has_dropped(&key, version.number) == Ok(true)
-                && let Ok(erasures) = changes.erasures(&key)
+                && changes.has_expired(&key, version.number) == Ok(true)
             {
-                if erasures.has(version.number.count()) {
-                    version.metadata = Metadata::default();
-                }
                 visit(key, version);
             }
         });

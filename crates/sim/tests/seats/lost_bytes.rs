@@ -1,8 +1,8 @@
-//! Rule M7: bytes that every server has denied hold up neither the operator nor the collector.
+//! Rule M7: bytes that every server has denied do not hold up the operator, and may yet come back.
 
 use keel_admin::{Error, LastCopies};
 use keel_proof::content::{ChunkId, split};
-use keel_proof::{Blob, Condition, Hash, Op, ServerId, Setting, VersionNumber};
+use keel_proof::{Blob, Condition, Hash, Op, ServerId, VersionNumber};
 use keel_sim::{Ask, Node, Sim, key};
 use keel_wire::Message;
 
@@ -51,30 +51,35 @@ fn a_drain_passes_over_lost_bytes_only_while_the_leaver_denies_them() {
 }
 
 #[test]
-fn dropped_versions_go_beside_a_lost_index_and_its_own_chunks_stay() {
+fn an_erasure_takes_no_chunk_that_a_lost_index_may_list_until_that_version_is_erased() {
     let mut sim = cluster(1, []);
     let project = sim.projects[0];
-    let orphans = lose_an_index(&mut sim, &servers(0..4));
-    let erased = [100, 3_000_000].map(|size| save_as(&mut sim, "secret", size));
-    let expired = save_as(&mut sim, "secret", 2_000_000);
-    let kept = save_as(&mut sim, "secret", 100);
-    for number in [1, 2] {
-        administer(&mut sim, "secret", Op::Erase(VersionNumber(number)));
-    }
-    administer(&mut sim, "", Op::Configure(vec![Setting::KeepVersions(Some(0))]));
-    sim.run_for(secs(10));
+    let log = sim.rng.bytes(5_000_000);
+    let [older, newer] = [&log[..3_000_000], &log[..]].map(|bytes| {
+        let call = sim.ask(0, Ask::Save(sim.file("log"), bytes.to_vec().into(), Condition::Always));
+        saved(&mut sim, call);
+        split(bytes.to_vec().into())
+    });
+    let data = Vec::from_iter(newer.1.iter().map(|chunk| chunk.hash).filter(|hash| *hash != newer.0.root));
+    assert!(older.1.iter().any(|chunk| data.contains(&chunk.hash)));
+    sim.run_for(secs(5));
     for server in servers(0..4) {
+        sim.drop_chunk(server, ChunkId { project, hash: newer.0.root });
         sim.kill(server);
         sim.start(server);
         sim.run_for(secs(5));
     }
-    let dropped = Vec::from_iter(erased.iter().chain([&expired]).flat_map(|bytes| split(bytes.clone()).1));
-    let keeps_any = |sim: &Sim, server| dropped.iter().any(|chunk| sim.holds(server, project, chunk.hash));
-    assert!(sim.run_until(secs(500), |sim| !servers(0..4).into_iter().any(|server| keeps_any(sim, server))));
-    for server in servers(0..4) {
-        assert!(orphans.iter().all(|hash| sim.holds(server, project, *hash)));
-        assert!(sim.holds(server, project, Hash::of_bytes(&kept)));
-    }
+    let kept = |sim: &Sim| {
+        let held = |server| data.iter().filter(|hash| sim.holds(server, project, **hash)).count();
+        servers(0..4).into_iter().map(held).sum::<usize>()
+    };
+    administer(&mut sim, "log", Op::Erase(VersionNumber(1)));
+    sim.run_for(secs(500));
+    assert_eq!(kept(&sim), 4 * data.len());
+
+    save_as(&mut sim, "log", 100);
+    administer(&mut sim, "log", Op::Erase(VersionNumber(2)));
+    assert!(sim.run_until(secs(70), |sim| kept(sim) == 0));
 }
 
 #[test]
