@@ -3,11 +3,10 @@
 //! The leaver applies the same rule before it deletes anything. An operator who is told that a server can go may wipe
 //! it, or cut it off from the members, so the rule must hold by then too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_proof::{Epoch, ServerId};
-use keel_wire::admin::Inventory;
+use keel_proof::{Epoch, Height, ServerId};
 
 use crate::moves::{POLL, STALL_PATIENCE};
 use crate::searches::{SEARCH_PATIENCE, Searches};
@@ -18,6 +17,9 @@ const BYTES_A_SECOND: u64 = 4 << 20;
 
 /// How long a leaver has to find out that its rings have gone on without it.
 const DEPARTURE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// No denial is above this height, so none counts.
+pub(crate) const NO_DENIALS: Height = Height(u64::MAX);
 
 /// Why a disk must not be wiped although no ring needs it (rule F6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,18 +39,21 @@ impl RingSurvey {
         self.epoch_chain.since(epoch).iter().any(|it| it.recovery_order().is_some())
     }
 
-    /// Rules M2 and M3: whether the ring may still need this former member's copy.
-    pub(crate) fn needs_copy_of(&self, server: ServerId) -> bool {
+    /// Rules M2 and M3: whether the ring may still need this former member's copy. Only denials above this height count.
+    pub(crate) fn needs_copy_of(&self, server: ServerId, denied_above: Height) -> bool {
         let has_left =
             self.epoch_chain.last_epoch_with(server).is_some() && self.committee().member(server).is_err();
-        let claim = |member| self.has_content_before(member).filter(|_| self.has_certified());
+        let claim = |member| self.has_content_before(member, denied_above).filter(|_| self.has_certified());
         has_left && self.epoch_chain.needs_copy_of(server, claim)
     }
 
-    /// Rule M7: a leaver has denied the bytes that are lost, so its copy is not needed for those.
-    fn has_content_before(&self, member: ServerId) -> Option<Epoch> {
-        let inventory = self.seats.get(&member)?.inventory?;
-        Inventory { lacking: inventory.awaited(), ..inventory }.has_content_before()
+    /// Rule M7: a leaver's copy is not needed for bytes that it denies. ⚠ A disk may have come back since an earlier denial.
+    fn has_content_before(&self, member: ServerId, denied_above: Height) -> Option<Epoch> {
+        let mut inventory = self.seats.get(&member)?.inventory?;
+        if inventory.denied_at > Some(denied_above) {
+            inventory.lacking = 0;
+        }
+        inventory.has_content_before()
     }
 
     /// How many versions have lost their bytes, by this member's word.
@@ -90,6 +95,7 @@ impl Survey {
 impl<T: Transport> Operator<T> {
     /// Waits until none of the rings that these servers have left needs their copies. It gives up after `at_most`, or
     /// sooner if waiting seems not to help. `waiting` is called after each survey that finds a copy needed.
+    /// The members must find lost bytes lost once more, and `at_most` does not cut that short.
     pub async fn await_release(
         &self,
         leavers: &[ServerId],
@@ -98,11 +104,18 @@ impl<T: Transport> Operator<T> {
     ) -> Result<(), Error> {
         let (began, mut bytes, mut short_since) = (self.transport.now(), 0, None);
         let (mut searches, mut arrived) = (Searches::default(), began);
+        let mut first_heights = BTreeMap::new();
         loop {
             let survey = self.survey().await;
-            let needed =
-                |ring| Some((ring, *leavers.iter().find(|it| RingSurvey::needs_copy_of(ring, **it))?));
-            let needs = Vec::from_iter(survey.rings.values().filter_map(needed));
+            let mut needs = Vec::new();
+            for (id, ring) in &survey.rings {
+                if let Some(certificate) = ring.certificate() {
+                    first_heights.entry(*id).or_insert(certificate.header.height);
+                }
+                let first = first_heights.get(id).copied().unwrap_or(NO_DENIALS);
+                needs.extend(leavers.iter().find(|it| ring.needs_copy_of(**it, first)).map(|it| (ring, *it)));
+            }
+            let lacks_only_new_denials = needs.iter().all(|(ring, it)| !ring.needs_copy_of(*it, Height(0)));
             let Some(&(ring, leaver)) = needs.iter().max_by_key(|(ring, _)| survey.is_short_of_copies(ring))
             else {
                 return Ok(());
@@ -115,7 +128,7 @@ impl<T: Transport> Operator<T> {
                 (arrived, short_since) = (now, None);
             }
             short_since = short_since.or(Some(now)).filter(|_| survey.is_short_of_copies(ring));
-            if now.since(began) >= at_most
+            if now.since(began) >= at_most && !lacks_only_new_denials
                 || now.since(arrived) >= STALL_PATIENCE + Duration::from_secs(bytes / BYTES_A_SECOND)
                 || short_since.is_some_and(|since| now.since(since) > SEARCH_PATIENCE)
             {
@@ -157,7 +170,7 @@ impl<T: Transport> Operator<T> {
     fn still_needed(&self, survey: &Survey, surveyed: &RingSurvey, leaver: ServerId) -> Error {
         let (ring, last) = (surveyed.committee().ring, surveyed.epoch_chain.last_epoch_with(leaver));
         let late =
-            surveyed.committee().servers().filter(|member| surveyed.has_content_before(*member) <= last);
+            surveyed.committee().servers().filter(|member| surveyed.has_content_before(*member, NO_DENIALS) <= last);
         let describe = |server| {
             let stage = Some(survey.stage(ring, server, None)).filter(|stage| *stage != Stage::Voting);
             let progress =

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keel_machine::admission::KnownUser;
 use keel_machine::{Context, Link, Snapshot};
 use keel_proof::{Block, Directory, Epoch, Invalid, ProjectId, PublicKey, RingId, ServerId, Signature};
-use keel_proof::{Committee, EpochChain, KeyRange, Role};
+use keel_proof::{Committee, EpochChain, KeyRange, Role, Server};
 use keel_proof::{Time, Verifier};
 use keel_wire::chunks::{Errand, Uploader};
 use keel_wire::reply::Declined;
@@ -27,7 +27,7 @@ pub struct Seats {
 pub struct Holders {
     /// Nearest first.
     pub members: Vec<(ServerId, Duration)>,
-    /// The former members. After a recovery that may have lost saves, the secondaries follow.
+    /// The former members. The secondaries follow if they are asked for, or a recovery may have lost saves.
     pub former: Vec<(ServerId, Duration)>,
 }
 
@@ -149,7 +149,7 @@ impl Seats {
     }
 
     /// This needs no seat in the ring, which a server lacks until it has copied a state.
-    pub fn holders(&self, epoch_chain: &EpochChain) -> Holders {
+    pub fn holders(&self, epoch_chain: &EpochChain, with_caches: bool) -> Holders {
         let (servers, committee) = (&self.directory.servers, epoch_chain.committee());
         let here = servers.get(&self.me).map(|me| me.site);
         let round_trip = |site| self.directory.delay(here.unwrap_or(site), site) * 2;
@@ -161,7 +161,7 @@ impl Seats {
         let former = past.filter(|server| listed.insert(*server)).filter_map(|server| servers.get(&server));
         let former = former.filter(|server| server.role == Role::Primary);
         let may_have_lost = epoch_chain.committees().iter().any(|past| past.is_provisional);
-        let caches = may_have_lost.then(|| servers.values().filter(|server| server.role == Role::Secondary));
+        let caches = (with_caches || may_have_lost).then(|| self.secondaries());
         let former = former.chain(caches.into_iter().flatten());
         Holders { members, former: former.map(|server| (server.id, round_trip(server.site))).collect() }
     }
@@ -171,8 +171,13 @@ impl Seats {
         let is_gone = |server: &ServerId| {
             self.directory.departed.contains_key(server) && !self.directory.servers.contains_key(server)
         };
-        let mut seated = epoch_chain.committees().iter().flat_map(|committee| committee.servers());
-        seated.all(|server| server == self.me || servers.contains(&server) || is_gone(&server))
+        let seated = epoch_chain.committees().iter().flat_map(|committee| committee.servers());
+        let mut holders = seated.chain(self.secondaries().map(|server| server.id));
+        holders.all(|server| server == self.me || servers.contains(&server) || is_gone(&server))
+    }
+
+    fn secondaries(&self) -> impl Iterator<Item = &Server> {
+        self.directory.servers.values().filter(|server| server.role == Role::Secondary)
     }
 
     /// The former members that are still in the cluster, the latest to leave first. However long ago one left, it may

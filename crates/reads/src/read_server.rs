@@ -208,7 +208,7 @@ impl ReadServer {
         }
     }
 
-    /// Rule M6: after a recovery, our cache may have a chunk's last copy.
+    /// Rule M6: our cache may have a chunk's last copy.
     fn give_back(&self, to: Peer, ring: RingId, chunk: ChunkId) -> Action {
         let message = self.topology.context.disk.chunk(&chunk).map_or(Transfer::Lack, Transfer::Here);
         Action::Send(to, Message::Chunks(ToChunks::Member { ring, chunk, message }))

@@ -161,14 +161,14 @@ pub struct Inventory {
     pub lacking: u64,
     /// Whether the member's disk was too full for some of those chunks.
     pub lacks_room: bool,
-    /// Whether every primary that has had a seat in the ring, and has not been removed, has denied each of them (rule M7).
-    pub are_lost: bool,
+    /// If every server that may have those chunks has denied them: the member's height before it asked (rule M7).
+    pub denied_at: Option<keel_proof::Height>,
 }
 
 impl Inventory {
     /// The versions whose bytes may yet come from some server.
     pub fn awaited(&self) -> u64 {
-        if self.are_lost { 0 } else { self.lacking }
+        if self.denied_at.is_some() { 0 } else { self.lacking }
     }
 
     pub fn lost(&self) -> u64 {

@@ -150,7 +150,7 @@ impl<T: Transport> Operator<T> {
         let is_needed = |survey: &Survey, server: ServerId| {
             // A recovery takes a server for lost if this profile knows of its removal.
             let has_a_copy = self.directory.servers.contains_key(&server)
-                && survey.rings.values().any(|ring| ring.needs_copy_of(server));
+                && survey.rings.values().any(|ring| ring.needs_copy_of(server, crate::release::NO_DENIALS));
             published.servers.contains_key(&server) && (survey.seats_of(server) > 0 || has_a_copy)
         };
         let (proven, second_ids) = (layouts.iter().flat_map(|layout| layout.records()), second_ids(layouts));

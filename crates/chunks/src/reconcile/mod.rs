@@ -499,7 +499,7 @@ impl Reconciler {
         scrub: &mut Scrub,
         out: &mut Vec<Action>,
     ) {
-        let mut found = Inventory { are_lost: pass.lacks_only_lost_bytes(), ..pass.found };
+        let mut found = Inventory { denied_at: pass.denied_at(), ..pass.found };
         // A read-back that has ended meanwhile counts only if it dropped nothing behind the walk.
         let read_back = scrub.read_back(&snapshot.epoch_chain);
         if self.marks.losses() == pass.losses {

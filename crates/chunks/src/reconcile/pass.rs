@@ -8,7 +8,7 @@ use keel_machine::{Action, Event, Instant, Kept, Lease, Part, PrefetchClass, Sna
 use keel_proof::content::{ChunkId, Content};
 use keel_proof::map::MissingNode;
 use keel_proof::state::Bookmark;
-use keel_proof::{Block, Hash, Key, KeyRange, Op, ProjectId, Request, RingId, Time, call};
+use keel_proof::{Block, Hash, Height, Key, KeyRange, Op, ProjectId, Request, RingId, Time, call};
 use keel_wire::admin::{Copying, Inventory};
 
 use super::expiries::Expiries;
@@ -54,6 +54,8 @@ pub struct Pass {
     /// The time of the certified header at which the pass began, or the earliest such time among the neighbours. A
     /// chunk whose lease ended before this time may be discarded.
     time: Time,
+    /// That header's height.
+    height: Height,
     /// The key ranges that are still to be walked: the ring's own, and then its neighbours'.
     walks: VecDeque<(RingId, KeyRange)>,
     /// Whether the pass may have failed to mark some chunks, even if none is missing. It then must not sweep.
@@ -136,11 +138,13 @@ impl Pass {
         if let Some(survey) = &mut refill.survey {
             (survey.listing, survey.assumes_data) = (Listing::new(needed.salt), !is_due);
         }
+        refill.asks_caches = true;
         let read_back = scrub.read_back(&ctx.seats.get(ring)?.epoch_chain);
         Some(Self {
             ring,
             purpose,
             time: ctx.seats.settled_time(committee),
+            height: ctx.seats.get(ring)?.certificate.header.height,
             walks,
             in_doubt: false,
             unwalked: BTreeSet::new(),
@@ -215,10 +219,9 @@ impl Pass {
         Tally { versions: self.versions, bytes: self.found.bytes }
     }
 
-    /// Rule M7: whether something is missing, and no server has any of it.
-    pub fn lacks_only_lost_bytes(&self) -> bool {
-        let lacks_any = self.found.lacking > 0 || !self.unwalked.is_empty();
-        lacks_any && !self.may_come && !self.in_doubt
+    /// Rule M7: the height at which the pass began, if something is missing and no server has any of it.
+    pub fn denied_at(&self) -> Option<Height> {
+        if self.found.lacking > 0 && !self.may_come && !self.in_doubt { Some(self.height) } else { None }
     }
 
     /// Whether the pass is still walking the ring's own versions.

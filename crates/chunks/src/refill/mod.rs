@@ -55,6 +55,8 @@ pub struct Refill {
     /// A chunk is asked for until all members have denied it, except for this many silent ones. With `None` it is
     /// given up as soon as the fetcher has tried every source.
     pub may_be_silent: Option<usize>,
+    /// Whether the secondaries are asked too, after all primaries. Only then can bytes be found lost (rule M7).
+    pub asks_caches: bool,
     /// When each member last delivered a chunk.
     delivered: BTreeMap<ServerId, Instant>,
     lacking: BTreeSet<u64>,
@@ -99,6 +101,7 @@ impl Refill {
             wanted,
             unasked,
             may_be_silent: None,
+            asks_caches: false,
             delivered,
             lacking,
             report,
@@ -177,7 +180,8 @@ impl Refill {
         if self.unasked.is_empty() || ctx.local_chunks.unsynced_bytes() >= UNSYNCED_BYTES {
             return;
         }
-        let (holders, is_full) = (ctx.seats.holders(epoch_chain), ctx.local_chunks.disk.nearly_full());
+        let holders = ctx.seats.holders(epoch_chain, self.asks_caches);
+        let is_full = ctx.local_chunks.disk.nearly_full();
         while let Some(chunk) = self.unasked.pop_front() {
             let Some(Wanted { first_asked, places }) = self.wanted.get_mut(&chunk) else { continue };
             if is_full && places.iter().all(|place| place.parked.is_none()) {

@@ -1,6 +1,7 @@
 //! Rule M7: bytes that every server has denied do not hold up the operator, and may yet come back.
 
 use keel_admin::{Error, LastCopies};
+use keel_client::core::Recency;
 use keel_proof::content::{ChunkId, split};
 use keel_proof::{Blob, Condition, Hash, Op, ServerId, VersionNumber};
 use keel_sim::{Ask, Node, Sim, key};
@@ -46,8 +47,34 @@ fn a_drain_passes_over_lost_bytes_only_while_the_leaver_denies_them() {
     assert_eq!(release(&mut sim, leaver).unwrap(), [(leaver, LastCopies::Older)]);
 
     sim.lose(move |from, _, message| from == Node::Server(leaver) && matches!(message, Message::Chunks(_)));
-    sim.run_for(secs(60));
+    assert!(matches!(release(&mut sim, leaver), Err(Error::StillNeeded { .. })), "the denial is stale");
     assert!(matches!(release(&mut sim, leaver), Err(Error::StillNeeded { .. })));
+}
+
+#[test]
+fn the_members_fetch_from_a_cache_what_they_have_all_lost_and_a_silent_cache_may_have_it() {
+    let mut sim = cluster(1, []);
+    let (content, _) = split(save_as(&mut sim, "lost", 3_000_000));
+    let index = ChunkId { project: sim.projects[0], hash: content.root };
+    sim.call(0, Ask::Read { key: sim.file("lost"), version: None, range: 0..content.size, recency: Recency::Fresh });
+    sim.run_for(secs(5));
+    let mut caches = servers(4..6);
+    caches.retain(|server| sim.holds(*server, index.project, index.hash));
+    assert!(!caches.is_empty());
+    caches.iter().for_each(|server| sim.kill(*server));
+    servers(0..4).into_iter().for_each(|server| sim.drop_chunk(server, index));
+    for server in servers(0..4) {
+        sim.kill(server);
+        sim.start(server);
+        sim.run_for(secs(5));
+    }
+    sim.run_for(secs(90));
+    let job = sim.operate(async |operator| operator.survey().await.rings[&RING].lost_versions());
+    assert_eq!(sim.finish(&job, JOB), Some(0));
+
+    caches.iter().for_each(|server| sim.start(*server));
+    let is_back = |sim: &Sim| servers(0..4).into_iter().all(|it| sim.holds(it, index.project, index.hash));
+    assert!(sim.run_until(secs(90), is_back));
 }
 
 #[test]

@@ -264,7 +264,7 @@ pub fn report() -> Report {
             bytes: 1,
             lacking: 2,
             lacks_room: true,
-            are_lost: true,
+            denied_at: Some(keel_proof::Height(7)),
         }),
         quorum: 3,
         handicap: Some(keel_wire::admin::Handicap::ContentLacking),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use keel_admin::{Error, LastCopies, Move, Progress, Stage, Survey};
+use keel_admin::{Error, LastCopies, Move, Progress, RingSurvey, Stage, Survey};
 use keel_proof::{Directory, ServerId};
 
 use super::admin_ctx::AdminCtx;
@@ -104,7 +104,8 @@ pub async fn warn_of_last_copies(admin_ctx: &AdminCtx, leavers: &[ServerId]) -> 
             ),
             LastCopies::Older => say!(
                 "{name} may have the last older versions of files whose bytes are lost. Export them with \
-                 `keel admin salvage --older` before you wipe its disk."
+                 `keel admin salvage --older` before you wipe its disk. If one of its disks is away, bring that back \
+                 and restart it before you remove it."
             ),
             LastCopies::Unknown => {
                 say!("{name} does not answer. If its disk is left, keep whatever is in its data/set-aside.")
@@ -201,7 +202,13 @@ async fn carry_out(admin_ctx: &AdminCtx, moves: &[Move], drained: &[ServerId]) -
     admin_ctx.confirm(&format!("Copy {bytes} for {seats} seats?"))?;
     balance::except(admin_ctx, drained).await;
     admin_ctx.operator.carry_out(&admin_ctx.keyring, moves, ticker(directory)).await?;
-    say!("Done: all {seats} new members vote, and have all their rings' content.");
+    let survey = admin_ctx.operator.survey().await;
+    let rings = moves.iter().filter_map(|planned| survey.rings.get(&planned.member_change.ring));
+    let but = match rings.map(RingSurvey::lost_versions).max() {
+        Some(1..) => " but the bytes that `keel status` says are lost",
+        _ => "",
+    };
+    say!("Done: all {seats} new members vote, and have all their rings' content{but}.");
     Ok(())
 }
 
