@@ -17,6 +17,12 @@ and kept its project's erased versions on the disks ([CU3](bugs/CU3.md)). No mem
 | A denial by the leaver alone | Enough for a drain, and not for the collector. Two rules. |
 | **Denials by all, found anew in each pass** | Chosen. A liar can only keep bytes from counting as lost, by silence, which is how things were. |
 
+**Found anew was not new enough** (UP4). `remove` took the members' last pass, which may be 30 s old, and so removed a server whose disk had just come back with the only copy.
+A pass now reports the height at which it began, and a command counts only those above the height that it first saw. That costs each wait one more pass, and `remove` waits twice.
+Withdrawing a denial when its server starts again would cost nothing, but a member need not notice a start before the command asks.
+
+**Caches count** (UP1). Status advised erasing a file that a secondary still served. Passes now ask the secondaries last, and need their denials too. A state transfer does not ask them, since it often wants chunks of versions that have just gone.
+
 **The leaver keeps its copy.** We first had the members' heartbeats pass over lost bytes too. But joiners get no fallbacks, so draining the old members would have deleted the last older versions of those files.
 Now only the operator's commands pass over them, and they say to salvage the disk first, as they do for saves that were set aside.
 
@@ -37,6 +43,6 @@ A safe rule needs to know the lost version's chunks without its index. A second 
 
 ## What is left
 
-- While any former member is silent and not removed, nothing counts as lost.
+- While any secondary or former member is silent and not removed, nothing counts as lost.
 - A ring with lost bytes has no mark, and makes a full pass after each rest of 30 s. The next step is to keep the lost chunks' ids with the mark, and ask only for those.
 - A leaver of such a ring keeps its copy until the lost version has expired or been erased.

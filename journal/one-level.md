@@ -63,7 +63,13 @@ Its runs are yet to be counted.
 
 The rings are surveyed after the turn is taken. With only the survey before, another site could stop and give the turn back in between.
 
-A user can hold the turn for ever by renewing it, until she is revoked, and then for 12 hours more. That stops no server from being restarted, since the answer is only advice.
+A user can hold the turn for ever by renewing it, until she is revoked. At first the turn outlasted that by up to 12 hours (UP2). It stops no server from being restarted, since the answer is only advice.
+
+An administrator's profile is not enrolled, and was told to ask a project's owner (PC16). It is now told how to enrol. To let it take the turn, the catalog would have to take plain saves from keys that it has no record of.
+
+**`finish` looks twice** (UP3). It used to look only before its question and its signatures, which can take hours, and shut out a site that had gone back meanwhile. It now looks again just before it submits, and refuses during a turn.
+It cannot hold the turn itself, for the reason above. The catalog could refuse the order during a turn, but then any user could overrule the administrators.
+So a site can still be told yes in the round trip between that look and the order. It then fares as one that goes back after `finish`: the old build refuses to run, and the new one catches up.
 
 ## Next steps
 

@@ -10,7 +10,7 @@ pub enum Error {
     #[error("{server} refused the order: {why}")]
     Refused { server: String, why: String },
     #[error("the catalog did not take it: {0}")]
-    Catalog(#[from] keel_client::Error),
+    Catalog(keel_client::Error),
     #[error(
         "someone has changed the catalog's record {0:?} since this command read it; run this command again"
     )]
@@ -97,6 +97,18 @@ pub enum Error {
         "these rings are not at level {level} yet: {rings}; see `keel status`, and run this command again once they save"
     )]
     BelowLevel { level: keel_proof::Ruleset, rings: String },
+    #[error(
+        "only an enrolled user can take or end a turn, and this profile is not one; run `keel admin invite NAME`, \
+         and `keel login` with that invitation under another KEEL_HOME"
+    )]
+    NotEnrolled,
+}
+
+/// It is no `source`, since the message has it already.
+impl From<keel_client::Error> for Error {
+    fn from(error: keel_client::Error) -> Self {
+        Self::Catalog(error)
+    }
 }
 
 impl Error {
@@ -105,7 +117,7 @@ impl Error {
         match self {
             Self::Signing(_) => Class::Local,
             Self::Catalog(error) => error.class(),
-            Self::Refused { .. } => Class::Denied,
+            Self::Refused { .. } | Self::NotEnrolled => Class::Denied,
             Self::Unsplittable { .. } => Class::Usage,
             Self::Changed(_)
             | Self::Outdated

@@ -20,6 +20,11 @@ pub struct Builds {
 }
 
 impl Builds {
+    /// The servers that know a later level.
+    pub fn ahead(&self, level: Ruleset) -> Vec<ServerId> {
+        self.servers.iter().filter(|(_, build)| **build > Some(level)).map(|(server, _)| *server).collect()
+    }
+
     /// The servers that may not know this level.
     pub fn behind(&self, level: Ruleset) -> Vec<ServerId> {
         self.servers.iter().filter(|(_, build)| **build < Some(level)).map(|(server, _)| *server).collect()
@@ -45,11 +50,17 @@ impl<T: Transport> Operator<T> {
         }
     }
 
+    pub async fn raise_level(&self, authority: &dyn Authority, level: Ruleset) -> Result<(), Error> {
+        self.submit_level(self.sign_level(authority, level)?, level).await
+    }
+
+    pub fn sign_level(&self, authority: &dyn Authority, level: Ruleset) -> Result<Op, Error> {
+        Ok(Op::RaiseLevel(self.proven_orders(authority, [Command::RaiseLevel(level)])?.remove(0).into()))
+    }
+
     /// Has the catalog go on to this level, and then every other ring. Their members would see to that themselves, unless the
     /// administrators have changed since the catalog's order, or a recovery has taken its place.
-    pub async fn raise_level(&self, authority: &dyn Authority, level: Ruleset) -> Result<(), Error> {
-        let order = self.proven_orders(authority, [Command::RaiseLevel(level)])?.remove(0);
-        let op = Op::RaiseLevel(order.into());
+    pub async fn submit_level(&self, op: Op, level: Ruleset) -> Result<(), Error> {
         if self.survey().await.rings[&RingId::CATALOG].committee().ruleset < level {
             match self.transport.submit(op.clone()).await {
                 // An earlier run's request may have come first.

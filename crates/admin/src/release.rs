@@ -169,8 +169,10 @@ impl<T: Transport> Operator<T> {
 
     fn still_needed(&self, survey: &Survey, surveyed: &RingSurvey, leaver: ServerId) -> Error {
         let (ring, last) = (surveyed.committee().ring, surveyed.epoch_chain.last_epoch_with(leaver));
-        let late =
-            surveyed.committee().servers().filter(|member| surveyed.has_content_before(*member, NO_DENIALS) <= last);
+        let late = surveyed
+            .committee()
+            .servers()
+            .filter(|member| surveyed.has_content_before(*member, NO_DENIALS) <= last);
         let describe = |server| {
             let stage = Some(survey.stage(ring, server, None)).filter(|stage| *stage != Stage::Voting);
             let progress =

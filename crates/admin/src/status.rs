@@ -481,7 +481,9 @@ impl Judge<'_> {
         let (ring, guests) =
             (committee.ring, surveyed.seats.keys().filter(|server| committee.member(**server).is_err()));
         if let lost @ 1.. = surveyed.lost_versions() {
-            let text = format!("no server has the bytes of {lost} versions, which `keel verify` names; bring back any disk that is away, or else save them again or erase them");
+            let text = format!(
+                "no server has the bytes of {lost} versions, which `keel verify` names; bring back any disk that is away, or else save them again or erase them"
+            );
             self.find(Severity::Degraded, true, Some(ring), text);
         }
         for server in committee.servers().chain(guests.copied()) {

@@ -1,6 +1,6 @@
 //! Rule E12: the catalog gives one turn at a time to stop servers.
 
-use keel_proof::catalog::{Record, turn_key};
+use keel_proof::catalog::{Record, turn_key, user_key};
 use keel_proof::content::Content;
 use keel_proof::{Op, Refusal, Request, Ruleset};
 
@@ -19,6 +19,7 @@ impl Execution {
             *content == Content::of_chunk(&[]) && *metadata == Record::Turn(turn.clone()).to_metadata();
         require(is_plain && !turn.is_too_long_at(self.time), Refusal::Invalid)?;
         let Some(Record::Turn(held)) = self.record(&turn_key())? else { return Ok(()) };
-        require(!held.lasts_at(self.time) || held.is_renewed_by(&turn), Refusal::Overtaken)
+        let lasts = held.lasts_at(self.time, self.record(&user_key(&held.holder))?.as_ref());
+        require(!lasts || held.is_renewed_by(&turn), Refusal::Overtaken)
     }
 }

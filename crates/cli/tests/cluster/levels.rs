@@ -67,13 +67,40 @@ fn check_turns(cluster: &Installation) {
     succeeds(&mut cluster.keel(holder, &["admin", "ok-to-stop", site, "--done"]));
 }
 
+fn check_who_holds_turns(cluster: &Installation) {
+    fails(&mut cluster.admin(&["ok-to-stop", "a", "--hold", "1m"]), 6, "only an enrolled user");
+    succeeds(&mut cluster.keel("otto", &["admin", "ok-to-stop", "a", "--hold", "12h"]));
+    succeeds(&mut cluster.keel("otto", &["admin", "ok-to-stop", "a-1", "b-1", "--done"]));
+    succeeds(&mut cluster.keel("una", &["admin", "ok-to-stop", "b", "--hold", "12h"]));
+    succeeds(&mut cluster.order(&["revoke", "una"]));
+    succeeds(&mut cluster.keel("otto", &["admin", "ok-to-stop", "c", "--hold", "1m"]));
+    succeeds(&mut cluster.keel("otto", &["admin", "ok-to-stop", "c", "--done"]));
+}
+
+/// Every server has the next build.
+fn check_that_finish_looks_again(cluster: &mut Installation) {
+    fails(&mut cluster.order(&["upgrade", "finish"]), 1, "install the servers' later release");
+    eventually("it is d's turn", || {
+        cluster.keel("vera", &["admin", "ok-to-stop", "d", "--hold", "10m"]).status().unwrap().success()
+    });
+    fails(&mut finish(cluster, &[]), 1, "d-1 may be going back");
+    succeeds(&mut cluster.keel("vera", &["admin", "ok-to-stop", "d", "--done"]));
+
+    let mut job = cluster.begin_with(&["upgrade", "finish"], NEXT);
+    let to_sign = job.next_file();
+    restart(cluster, "d", PRESENT);
+    let (is_raised, said) = cluster.finish(job, to_sign);
+    assert!(!is_raised && said.contains("upgrade and start d-1 first"), "{said}");
+}
+
 #[test]
 fn sites_roll_forward_back_and_forward_and_the_clients_of_the_level_before_go_on() {
     let mut cluster = Installation::running();
-    enrol(&cluster, &["vera", "otto"]);
+    enrol(&cluster, &["vera", "otto", "una"]);
     succeeds(&mut cluster.keel("vera", &["project", "create", "reef"]));
     fs::write(cluster.path("note"), "kept\n").unwrap();
     check_turns(&cluster);
+    check_who_holds_turns(&cluster);
 
     let (home, note) = (cluster.path("vera"), cluster.path("note"));
     let (stop, stopped) = mpsc::channel::<()>();
@@ -88,9 +115,9 @@ fn sites_roll_forward_back_and_forward_and_the_clients_of_the_level_before_go_on
     });
 
     let before = formats(&cluster, "a-1");
-    for build in [NEXT, PRESENT] {
-        SITES.iter().for_each(|site| restart(&mut cluster, site, build));
-    }
+    SITES.iter().for_each(|site| restart(&mut cluster, site, NEXT));
+    check_that_finish_looks_again(&mut cluster);
+    SITES[..3].iter().for_each(|site| restart(&mut cluster, site, PRESENT));
     SITES[..2].iter().for_each(|site| restart(&mut cluster, site, NEXT));
     fails(&mut finish(&cluster, &[]), 1, "upgrade and start c-1, d-1 first");
     fails(&mut finish(&cluster, &["--without", "c,d"]), 1, "no quorum of upgraded servers");

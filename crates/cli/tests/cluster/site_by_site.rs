@@ -121,8 +121,13 @@ impl Installation {
 
     /// Starts a job that needs another administrator's signature.
     pub fn begin(&self, arguments: &[&str]) -> Job {
-        let mut process =
-            Process(self.admin(arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
+        self.begin_with(arguments, &[])
+    }
+
+    pub fn begin_with(&self, arguments: &[&str], variables: &[(&str, &str)]) -> Job {
+        let mut command = self.admin(arguments);
+        command.envs(variables.iter().copied());
+        let mut process = Process(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
         let lost =
             arguments.iter().skip_while(|it| **it != "--lost").take(2).map(|it| it.to_string()).collect();
         let lines = BufReader::new(process.0.stderr.take().unwrap()).lines();

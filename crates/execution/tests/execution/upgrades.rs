@@ -184,4 +184,7 @@ fn e12_a_turn_bars_every_other_until_it_ends() {
     assert_eq!(take_turn(catalog, (GUEST, GUEST), 1, 10), saved(3));
     catalog.wait(Duration::from_secs(600));
     assert_eq!(take_turn(catalog, (OWNER, OWNER), 0, 10), saved(4));
+    assert_eq!(take_turn(catalog, (GUEST, GUEST), 1, 10), BARRED);
+    assert_eq!(catalog.publish(&[(1, user(OWNER, true))]), DONE);
+    assert_eq!(take_turn(catalog, (GUEST, GUEST), 1, 10), saved(5));
 }

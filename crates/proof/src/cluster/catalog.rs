@@ -88,9 +88,10 @@ impl Turn {
         self.until > time + Self::LONGEST + crate::limits::CLOCK_TOLERANCE
     }
 
-    /// One that was taken while the catalog's time was far ahead has ended.
-    pub fn lasts_at(&self, time: Time) -> bool {
-        time < self.until && !self.is_too_long_at(time)
+    /// `holder` is her record. A revoked user's turn has ended, and so has one that was taken while the catalog's time was far ahead.
+    pub fn lasts_at(&self, time: Time, holder: Option<&Record>) -> bool {
+        let is_enrolled = matches!(holder, Some(Record::User(user)) if !user.revoked);
+        is_enrolled && time < self.until && !self.is_too_long_at(time)
     }
 
     /// Whether the other may take this turn's place while it lasts.

@@ -56,7 +56,10 @@ fn the_members_fetch_from_a_cache_what_they_have_all_lost_and_a_silent_cache_may
     let mut sim = cluster(1, []);
     let (content, _) = split(save_as(&mut sim, "lost", 3_000_000));
     let index = ChunkId { project: sim.projects[0], hash: content.root };
-    sim.call(0, Ask::Read { key: sim.file("lost"), version: None, range: 0..content.size, recency: Recency::Fresh });
+    sim.call(
+        0,
+        Ask::Read { key: sim.file("lost"), version: None, range: 0..content.size, recency: Recency::Fresh },
+    );
     sim.run_for(secs(5));
     let mut caches = servers(4..6);
     caches.retain(|server| sim.holds(*server, index.project, index.hash));

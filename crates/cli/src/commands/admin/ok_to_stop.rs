@@ -20,15 +20,16 @@ use crate::commands::user::show::{Line, date};
 /// stops nothing.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  keel admin ok-to-stop oslo --hold 30m && sudo systemctl restart keel && keel admin ok-to-stop oslo --done")]
+  keel admin ok-to-stop oslo --hold 30m && sudo systemctl restart keel
+  until keel status; do sleep 5; done; keel admin ok-to-stop oslo --done")]
 pub struct Args {
     /// Servers, or sites, that are to stop together.
     #[arg(required = true, value_name = "SERVER|SITE")]
     names: Vec<String>,
-    /// On a yes, take the turn: everyone else is told no for this long, or until --done. At most 12h.
+    /// On a yes, take the turn: for this long, or until --done, no other server may stop. At most 12h. It needs an enrolled profile.
     #[arg(long, value_name = "TIME", value_parser = typed::duration)]
     hold: Option<Duration>,
-    /// End your turn for these servers.
+    /// End your turn, if it is for any of these servers.
     #[arg(long, conflicts_with = "hold")]
     done: bool,
 }
@@ -127,7 +128,13 @@ async fn own_turn(admin_ctx: &AdminCtx, servers: &[ServerId], until: Time) -> Re
 }
 
 async fn end_turn(admin_ctx: &AdminCtx, servers: &[ServerId], named: &str) -> Result<ExitCode> {
-    let ended = own_turn(admin_ctx, servers, Time(0)).await?;
+    let mut ended = own_turn(admin_ctx, servers, Time(0)).await?;
+    // A site may have gained or lost a server during its turn.
+    if let Some(held) = admin_ctx.operator.turn().await?
+        && !held.servers.is_disjoint(&ended.servers)
+    {
+        ended.servers = held.servers;
+    }
     if let Some(other) = admin_ctx.operator.save_turn(&ended).await? {
         return refuse(admin_ctx, &other).await;
     }
@@ -140,7 +147,9 @@ async fn refuse(admin_ctx: &AdminCtx, turn: &Turn) -> Result<ExitCode> {
     let holder = admin_ctx.user_ctx.keel.identities(vec![turn.holder]).await[&turn.holder].to_string();
     let (servers, until) =
         (admin_ctx.directory().server_names(turn.servers.iter().copied()), date(turn.until));
-    let text = format!("No: {holder} has the turn to stop {servers}, until {until} at the latest.");
+    let text = format!(
+        "No: {holder} has the turn to stop {servers}, until {until} at the latest. It ends with her --done, or if she is revoked."
+    );
     let json = json!({ "ok": false, "turn": { "holder": holder, "servers": servers, "until": until } });
     admin_ctx.user_ctx.show([Line { text, json }])?;
     Ok(ExitCode::from(NEEDS_ATTENTION))

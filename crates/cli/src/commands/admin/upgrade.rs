@@ -40,12 +40,11 @@ pub async fn run(admin_ctx: &mut AdminCtx, command: &Command) -> Result<ExitCode
         Err(_) => admin_ctx.operator.builds().await,
     };
     report(admin_ctx, &builds, ours).await?;
-    let behind = builds.behind(ours);
     match command {
-        Command::Check if behind.is_empty() => Ok(ExitCode::SUCCESS),
+        Command::Check if builds.behind(ours).is_empty() => Ok(ExitCode::SUCCESS),
         Command::Check => Ok(ExitCode::from(NEEDS_ATTENTION)),
         Command::Finish { without } => {
-            finish(admin_ctx, ours, &behind, &admin_ctx.servers(without)?).await?;
+            finish(admin_ctx, ours, &builds, &admin_ctx.servers(without)?).await?;
             admin_ctx.refresh().await?;
             Ok(ExitCode::SUCCESS)
         }
@@ -78,6 +77,8 @@ async fn report(admin_ctx: &AdminCtx, builds: &Builds, ours: Ruleset) -> Result<
     }
     let users = old_clients(admin_ctx, builds).await?;
     match &users {
+        // Such servers count the users of this very release.
+        _ if !ahead.is_empty() => {}
         Some(users) if !users.is_empty() => {
             let more = if users.len() > NAMED_USERS { ", and others" } else { "" };
             lines.push(format!(
@@ -111,29 +112,51 @@ async fn old_clients(admin_ctx: &AdminCtx, builds: &Builds) -> Result<Option<Vec
     Ok(Some(names))
 }
 
-async fn finish(
-    admin_ctx: &AdminCtx,
-    level: Ruleset,
-    behind: &[ServerId],
-    without: &[ServerId],
-) -> Result<()> {
-    let (directory, survey) = (admin_ctx.directory(), admin_ctx.operator.survey_from_now().await);
+async fn finish(admin_ctx: &AdminCtx, level: Ruleset, builds: &Builds, without: &[ServerId]) -> Result<()> {
+    let (directory, operator) = (admin_ctx.directory(), &admin_ctx.operator);
+    let survey = operator.survey_from_now().await;
     if directory.level() == level && survey.rings.values().all(|ring| ring.committee().ruleset >= level) {
+        ensure!(
+            builds.ahead(level).is_empty(),
+            "nothing was changed; install the servers' later release on this machine, and run this again"
+        );
         return done(admin_ctx, level, "There is nothing to finish.");
     }
-    if directory.level() < level {
-        let unnamed = Vec::from_iter(behind.iter().copied().filter(|server| !without.contains(server)));
-        ensure!(
-            unnamed.is_empty(),
-            "nothing was changed; upgrade and start {} first, or name them with --without",
-            directory.server_names(unnamed)
-        );
-        require_quorums(&survey, behind)?;
+    let is_first = directory.level() < level;
+    if is_first {
+        require_readiness(admin_ctx, level, without).await?;
         admin_ctx
             .confirm(&format!("Raise the cluster to level {level}? No server can go back afterwards."))?;
     }
-    admin_ctx.operator.raise_level(&admin_ctx.keyring, level).await?;
+    let order = operator.sign_level(&admin_ctx.keyring, level)?;
+    if is_first {
+        // ⚠ A site may have gone back while this waited for its answer and its signatures.
+        require_readiness(admin_ctx, level, without).await?;
+    }
+    operator.submit_level(order, level).await?;
     done(admin_ctx, level, &format!("Every ring is at level {level}."))
+}
+
+/// Every server but these must know the level, and none of them may be about to stop.
+async fn require_readiness(admin_ctx: &AdminCtx, level: Ruleset, without: &[ServerId]) -> Result<()> {
+    let (directory, operator) = (admin_ctx.directory(), &admin_ctx.operator);
+    let survey = operator.survey_from_now().await;
+    let mut behind = operator.builds().await.behind(level);
+    let unnamed = Vec::from_iter(behind.iter().copied().filter(|server| !without.contains(server)));
+    ensure!(
+        unnamed.is_empty(),
+        "nothing was changed; upgrade and start {} first, or name them with --without",
+        directory.server_names(unnamed)
+    );
+    if let Some(turn) = operator.turn().await? {
+        ensure!(
+            turn.servers.iter().all(|server| without.contains(server)),
+            "nothing was changed, since {} may be going back; wait until their turn has ended",
+            directory.server_names(turn.servers)
+        );
+        behind.extend(turn.servers);
+    }
+    require_quorums(&survey, &behind)
 }
 
 fn require_quorums(survey: &Survey, behind: &[ServerId]) -> Result<()> {
