@@ -61,10 +61,8 @@ fn the_members_fetch_from_a_cache_what_they_have_all_lost_and_a_silent_cache_may
         Ask::Read { key: sim.file("lost"), version: None, range: 0..content.size, recency: Recency::Fresh },
     );
     sim.run_for(secs(5));
-    let mut caches = servers(4..6);
-    caches.retain(|server| sim.holds(*server, index.project, index.hash));
-    assert!(!caches.is_empty());
-    caches.iter().for_each(|server| sim.kill(*server));
+    let caches = [4, 5].map(|id| Node::Server(ServerId(id)));
+    sim.lose(move |from, _, message| caches.contains(&from) && matches!(message, Message::Chunks(_)));
     servers(0..4).into_iter().for_each(|server| sim.drop_chunk(server, index));
     for server in servers(0..4) {
         sim.kill(server);
@@ -75,7 +73,7 @@ fn the_members_fetch_from_a_cache_what_they_have_all_lost_and_a_silent_cache_may
     let job = sim.operate(async |operator| operator.survey().await.rings[&RING].lost_versions());
     assert_eq!(sim.finish(&job, JOB), Some(0));
 
-    caches.iter().for_each(|server| sim.start(*server));
+    sim.reconnect();
     let is_back = |sim: &Sim| servers(0..4).into_iter().all(|it| sim.holds(it, index.project, index.hash));
     assert!(sim.run_until(secs(90), is_back));
 }
@@ -104,7 +102,8 @@ fn an_erasure_takes_no_chunk_that_a_lost_index_may_list_until_that_version_is_er
         servers(0..4).into_iter().map(held).sum::<usize>()
     };
     administer(&mut sim, "log", Op::Erase(VersionNumber(1)));
-    sim.run_for(secs(500));
+    // Longer than any lease.
+    sim.run_for(secs(700));
     assert_eq!(kept(&sim), 4 * data.len());
 
     save_as(&mut sim, "log", 100);
