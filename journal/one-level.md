@@ -50,7 +50,25 @@ A real process takes it from a variable that only a build with debug assertions 
 The price: **the "old" build can decode the new message and operation.** The simulator makes up for that, and fails if an honest server sends either to an old one.
 Tails, added fields, the record and the refusal are truly unknown to every reader. From the next release on, the real earlier program should be used too.
 
-Its runs are yet to be counted.
+## The runs
+
+`cargo xtask long upgrade` has eight sites, rings of seven, wide-area delays and the development programs. It ran once, on a busy machine: 32 cores at a load of 70 to 130.
+A steady saver in each of two buckets usually waited 0.21 to 0.27 s.
+
+| step | saves | the longest wait, above the usual | simulated, f = 1 | simulated, f = 2 |
+|---|---|---|---|---|
+| no restart | 176 | 0.08 s | | |
+| forward | 523 | 0.39 s | 0.25 s | 0.25 s |
+| back | 578 | 0.68 s | 0.22 s | 0.21 s |
+| forward again | 521 | 0.24 s | 0.19 s | 0.21 s |
+| finish | 156 | 0.32 s | 0.15 s | 0.18 s |
+
+The simulated figures are whole waits, and its test fails at 1 s. The real run only prints its waits, since no test times anything. Its savers reach only two buckets' rings.
+
+Until the level had risen, the users made 10,412 requests, all with the earlier build. The recorder itself cut 291 short. The other 10,121 were all answered. Two operators asked for the turn at once 21 times, and each time exactly one was told yes.
+The checker found no breach, then or in the round of faults at the new level.
+
+In CI, `levels.rs` rolls four real sites, and `no_upgrade_breaks_a_promise` runs 24 storms.
 
 ## Taking turns
 
