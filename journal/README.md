@@ -175,6 +175,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [A review of the server](review-of-the-server.md): a stale table, and tests that had stopped catching their bugs
 - [A review of snapshots, jobs and the Python package](review-of-snapshots-and-python.md): a snapshot under the old rules, and text files that were saved in part
 - [The long campaigns](long-campaigns.md): seeds, fuzzers, and planted bugs in one build
+- [Seeds on the new designs](seeds-on-the-new-designs.md): 12,880 storms, and an announcement that a leader could leave out
 - [What the storms of restores found](storms-of-restores.md): a forgotten certificate, and a runbook step that lost saves
 - [A log that lapses](a-log-that-lapses.md): why a quorum that was given up confirms nothing, and what `recover` waits for
 - [Older bytes](older-bytes.md): what a member keeps while it lacks any file's latest version, and why it no longer asks what replaced what

@@ -82,6 +82,15 @@ A read now suspects that it is cut off only if a server that it asked is silent.
 The two that failed came from a wrong guess, that the liar hid in the slow pace. The followers had readers, and so the prompt pace already.
 A minute's ban for an ignored fetch was not built. An honest parent is that late when its member is, and each child would then become a keeper at that member.
 
+**Two of the table's 32 rows still miss,** on three seeds of the full length. In both, each site's first secondary is faulty, and a child trails the ring at some moment late in the run. No read's p99 passes 77 ms.
+
+| row | the last lag past the bar, after the fault | before these cures |
+|---|---|---|
+| `1 of 4: SlowFeed 300ms` | 15.0 s | the same, with a p99 of 376 ms |
+| `1 of 4: ReplayOld` | 14.4 s | failed the short run too |
+
+We did not trace them. We think that a parent which is 300 ms late passes for the slow pace, and is found only when readers come, which takes longer than the 200 ms that the trial allows.
+
 ## The tests that had become weaker
 
 A second model read them again.
