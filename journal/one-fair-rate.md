@@ -132,6 +132,6 @@ It is not smaller than what it replaced. Named durations went from 490 to 495, a
 | correction | The share is scaled down, to an eighth at most, while lateness is over the target, and up while it is under. |
 | end | After 1.5 s of prompt saves. A client forgets a word after 10 s, or with its connection. |
 | other projects | A member's highest word holds for the projects that it has not named, in all its rings. So while a connection has any rate, it is told which of its projects have none. |
-| at home | In one ring, a user keeps open what her rates send in half a second beyond the network's time. She retries after 4 s, and then ever more seldom. What has waited leaves gradually when the rate ends. |
-| witnesses | While other saves wait at home, a random quarter have witnesses. If under f+1 members name a rate, each save has one more. |
+| at home | In one ring, a user keeps open what her rates send in half a second beyond the network's time. She retries after 2 to 4 s, and then ever more seldom. What has waited leaves gradually when the rate ends. |
+| in doubt | If under f+1 members name a rate, each save goes to one more witness. |
 | ignoring it | A member refuses a user who holds 1.5 s of her share in its pool. A connection that goes on for 2,000 saves beyond twice the rate is read as an offender's. |

@@ -144,23 +144,13 @@ fn a_users_projects_in_one_ring_share_what_she_may_have_open() {
 }
 
 #[test]
-fn a_client_that_is_held_back_gives_only_some_of_its_saves_a_witness() {
-    let (ring, mut stage) = Stage::limited(false, &[0, 10], 100 * BRISK);
-    (0..1000).for_each(|_| _ = stage.save_another(&ring));
-    let sent = stage.replying(&[], &Reply::Declined(Declined::Busy), SECOND);
-    let saves = sent.iter().filter(|to| **to == 0).count();
-    let witnessed = sent.len() - saves;
-    assert!(saves > 400 && (saves / 8..saves / 2).contains(&witnessed), "{witnessed} of {saves}");
-}
-
-#[test]
 fn a_save_that_a_rate_explains_is_retried_ever_more_seldom() {
-    let (ring, mut stage) = Stage::limited(false, &[0, 10], BRISK);
+    let (ring, mut stage) = Stage::limited(false, &[0, 10], CRAWL);
     stage.timeout = 30 * SECOND;
     stage.save_another(&ring);
     let mut to_the_leader = 0;
     for _ in 0..5 {
-        stage.name(&ring, &[0, 10], BRISK);
+        stage.name(&ring, &[0, 10], CRAWL);
         let sent = stage.replying(&[], &Reply::Declined(Declined::Busy), 5 * SECOND);
         to_the_leader += sent.iter().filter(|to| **to == 0).count();
     }

@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_execution::ENTRY_WEIGHT;
 use keel_machine::Instant;
 use keel_proof::state::Past;
 use keel_proof::{Certificate, Epoch, Found, Invalid, Outcome, Proof, Query, RingId, ServerId, Verified};
@@ -24,7 +25,7 @@ use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
 use keel_wire::reply::{Declined, Reply, millis};
 
 use super::tally::{Tally, Vote};
-use super::witnesses::{WITNESSED_PART, is_cheap};
+use super::witnesses::is_cheap;
 use crate::core::operation::Done;
 use crate::core::read::query::proof_of;
 use crate::core::session::{Session, SignedUpdate};
@@ -145,18 +146,14 @@ impl Update {
 
     fn witnesses(&self, ctx: &mut Ctx) -> Vec<ServerId> {
         let nearest = self.untold(ctx);
-        let chance = ctx.cluster_view.chance_if_limited(self.ring);
         let ring = ctx.cluster_view.ring(self.ring);
         let (now, faults) = (ctx.now.instant, ring.committee().faults());
         let bytes = self.signed_update.request().inline_content().map_or(0, |content| content.size);
         let project = self.signed_update.request().key.project;
-        let is_limited = ring.turns.limit(now, project).is_some();
         let places = if ring.turns.is_in_doubt(now, project) {
             // A member names a rate only for the updates that it sees, and the leader may be keeping quiet.
             0..faults + 1
-        } else if is_limited && ring.turns.has_lines() && chance >= WITNESSED_PART {
-            0..0
-        } else if is_limited || is_cheap(now, bytes, &ring.turns) {
+        } else if ring.turns.limit(now, project).is_some() || is_cheap(now, bytes, &ring.turns) {
             0..faults.max(1)
         } else {
             ring.witnesses.places(now, faults)
@@ -179,14 +176,13 @@ impl Update {
     /// Rule L1: the update is late, so offers it again by its id, and perhaps adds a witness.
     fn retry(&mut self, ctx: &mut Ctx) {
         let now = ctx.now.instant;
-        let is_held_up = self.is_held_up(ctx);
         let ring = ctx.cluster_view.ring(self.ring);
         ring.witnesses.on_late(now, self.began);
         self.first_retried.get_or_insert(now);
         // If the delay is on our link or the leader's, more copies only add to it. So no member is added at the
-        // first retry if there are f witnesses, unless a rate has put that retry off.
+        // first retry if there are f witnesses.
         let (leader, witnesses, faults) = (ring.leader(), self.told.len() - 1, ring.committee().faults());
-        let has_enough_witnesses = self.retries == 0 && witnesses >= faults && !is_held_up;
+        let has_enough_witnesses = self.retries == 0 && witnesses >= faults;
         for member in Vec::from_iter(self.told.keys().copied()) {
             self.offer(ctx, member);
         }
@@ -196,11 +192,19 @@ impl Update {
             self.tell_another(ctx, Intent::Order);
         }
         self.next_try = ctx.back_off(FIRST_PAUSE, self.retries, LONGEST_PAUSE);
-        if is_held_up {
+        if self.is_held_up(ctx) {
             // A crowd's retries would otherwise keep the servers as busy as its saves did.
             self.next_try = self.next_try.max(now + now.since(self.began) * 3 / 4);
         }
         self.retries += 1;
+    }
+
+    /// A retry costs the members about what an update does. So the lower the rate, the later it is.
+    fn first_retry_under_a_rate(&self, ctx: &mut Ctx) -> Option<Instant> {
+        let project = self.signed_update.request().key.project;
+        let limit = ctx.cluster_view.ring(self.ring).turns.limit(ctx.now.instant, project)?;
+        let turn = Duration::from_secs_f64(ENTRY_WEIGHT as f64 / limit.weight_per_s);
+        Some(self.began + (2 * turn).clamp(2 * FIRST_PAUSE, 4 * FIRST_PAUSE))
     }
 
     fn tell_another(&mut self, ctx: &mut Ctx, intent: Intent) {
@@ -396,10 +400,9 @@ impl Task for Update {
             return self.wait_for_turn(ctx);
         }
         // The members have said why it is late, and a retry would add to that.
-        if self.is_held_up(ctx) && ctx.now.instant < self.began + 4 * FIRST_PAUSE {
-            self.next_try = self.began + 4 * FIRST_PAUSE;
-        } else {
-            self.retry(ctx);
+        match self.first_retry_under_a_rate(ctx) {
+            Some(at) if ctx.now.instant < at => self.next_try = at,
+            _ => self.retry(ctx),
         }
         None
     }

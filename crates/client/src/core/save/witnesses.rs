@@ -19,10 +19,6 @@ use super::turns::Turns;
 /// The client returns to the nearest member alone once no update has been late for this long.
 const WARY_FOR: Duration = Duration::from_secs(60);
 
-/// The part of its updates that has witnesses, while a rate keeps others of the client's waiting. Its nearest member would
-/// otherwise read all that it sends to any ring. The leader cannot tell which it may ignore, and a retry brings a witness for any.
-pub(super) const WITNESSED_PART: f64 = 0.25;
-
 const CHEAP_BYTES: u64 = 3 * 1024;
 const MANY_UPDATES: usize = 64;
 
