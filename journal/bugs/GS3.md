@@ -3,4 +3,4 @@
 **State:** fixed. A model found it.
 
 A link is a key of its own, so nothing that ended its maker touched it. Its grant now names the device that signed it, and counts only while that acts for an owner (rule W29). So `unshare`, `revoke`, `device rm` and a site's dismissal all end it, with no list to go through.
-`keel link ls` still shows such a link, and it works again if its maker is made an owner again.
+That alone let a link come back with its maker: see [LK1](LK1.md).

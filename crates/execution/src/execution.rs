@@ -16,7 +16,7 @@ use keel_proof::map::MissingNode;
 use keel_proof::removal::Progress;
 use keel_proof::state::{Changes, Note, State, Timeline};
 use keel_proof::{Batch, Block, Committee, Entry, Header, Invalid, Op, Outcome, ProjectId, Refusal, Request};
-use keel_proof::{Height, Ledger, ProvenOrder, RequestId, RequestKey, Right, Ruleset, Time, View};
+use keel_proof::{Height, Ledger, ProvenOrder, PublicKey, RequestId, RequestKey, Right, Ruleset, Time, View};
 
 use crate::admit::encoded_size;
 use crate::weight::weight_in_a_batch;
@@ -46,6 +46,8 @@ pub(crate) struct Execution {
     pub(crate) ledgers: BTreeMap<ProjectId, Ledger>,
     /// The projects whose place in the queue of sweeps this batch has changed.
     pub(crate) requeued: BTreeSet<ProjectId>,
+    /// The links that this batch has made, which [`Changes::grantees`] does not list yet.
+    pub(crate) new_links: Vec<(ProjectId, PublicKey)>,
     /// The total size of the versions that this batch has dropped.
     pub(crate) released: u64,
     /// Whether the entry that is being executed has changed its project's rights, settings or cap.
@@ -164,6 +166,7 @@ impl Execution {
             amendments: Vec::new(),
             ledgers: BTreeMap::new(),
             requeued: BTreeSet::new(),
+            new_links: Vec::new(),
             released: 0,
             has_changed_project: false,
             request: None,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use keel_proof::grant::{Grant, GrantChange, MOST_GRANTS};
 use keel_proof::map::MissingNode;
-use keel_proof::{ProjectId, PublicKey, Refusal, Request, Right, Time};
+use keel_proof::{ProjectId, PublicKey, Refusal, Request, Right, Ruleset, Time};
 
 use crate::execution::{Execution, Step, Stop, require};
 
@@ -67,6 +67,9 @@ impl Execution {
         }
         require(holding.grants.len() <= MOST_GRANTS, Refusal::Quota)?;
         self.assign(project, BTreeMap::from([(who, holding)]))?;
+        if link.is_some() {
+            self.new_links.push((project, who));
+        }
         self.has_changed_project = true;
         Ok(())
     }
@@ -79,6 +82,28 @@ impl Execution {
             if self.rules.committee.range.meets(end.project) {
                 let stays = |grant: &Grant| end.loss == loss && grant.until.is_none_or(|until| until > now);
                 self.keep_grants(end.project, end.who, stays)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Rule W29: or they would work again if their maker became an owner again.
+    pub(crate) fn end_links_of(
+        &mut self,
+        project: ProjectId,
+        makers: &[PublicKey],
+    ) -> Result<(), MissingNode> {
+        if makers.is_empty() || !self.follows(Ruleset::FOURTH) {
+            return Ok(());
+        }
+        let mut holders = self.state.grantees(project)?;
+        holders.extend(self.new_links.iter().filter(|(of, _)| *of == project).map(|(_, who)| *who));
+        for who in holders {
+            for link in self.state.grants_of(project, &who)?.into_iter().filter(|grant| grant.link.is_some())
+            {
+                if makers.contains(&self.state.person_of(&link.by)?) {
+                    self.keep_grants(project, who, |grant| *grant != link)?;
+                }
             }
         }
         Ok(())

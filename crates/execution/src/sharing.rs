@@ -94,8 +94,12 @@ impl Execution {
 
     pub(crate) fn assign(&mut self, project: ProjectId, holdings: BTreeMap<PublicKey, Holding>) -> Step {
         let mut changed = Vec::new();
+        let mut former_owners = Vec::new();
         for (user, holding) in &holdings {
             let before = self.holding(project, user)?.lasting;
+            if before == Some(Right::Own) && holding.lasting != before {
+                former_owners.push(*user);
+            }
             changed.extend(before.into_iter().chain(holding.lasting).map(|it| (*user, it)));
         }
         self.set_grants(project, &holdings.iter().map(|(user, holding)| (*user, holding.right())).collect())?;
@@ -105,7 +109,7 @@ impl Execution {
         if self.has_split(project) {
             self.state.toggle_in_checksum(project, &changed)?;
         }
-        Ok(())
+        Ok(self.end_links_of(project, &former_owners)?)
     }
 
     /// Creates a project with its first owner. An existing project is left as it is, so an old fact cannot bring

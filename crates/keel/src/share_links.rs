@@ -134,9 +134,8 @@ impl Project {
 
     /// The links that work now, oldest first.
     pub async fn share_links(&self) -> Result<Vec<ListedLink>> {
-        let grants = self.keel.remembering(self.keel.user.grants_in_all_rings(self.id())).await?;
-        let links = grants.into_iter().filter(|(_, grant)| grant.link.is_some());
-        let mut links = Vec::from_iter(links.map(|(key, grant)| ListedLink { key, grant }));
+        let links = self.keel.remembering(self.keel.user.links_in_all_rings(self.id())).await?;
+        let mut links = Vec::from_iter(links.into_iter().map(|(key, grant)| ListedLink { key, grant }));
         // Each ring counts for itself, and the fullest is shown.
         links.sort_by_key(|it| (it.grant.at, it.key, it.grant.link.map(|link| link.bytes_left)));
         links.dedup_by_key(|it| it.key);
@@ -154,8 +153,13 @@ impl Project {
 
     /// The user's grants. A guest, who may not read the whole project, finds her folders here.
     pub async fn own_grants(&self) -> Result<Vec<Grant>> {
-        let first = Key::new(self.id(), "");
-        Ok(self.keel.remembering(self.keel.reader.own_grants(&first, self.keel.recency)).await?)
+        self.own_grants_at("").await
+    }
+
+    /// The same, by the ring that holds this path. Each ring counts a drop box's room for itself.
+    pub async fn own_grants_at(&self, path: &str) -> Result<Vec<Grant>> {
+        let key = if path.is_empty() { Key::new(self.id(), "") } else { self.key(path)? };
+        Ok(self.keel.remembering(self.keel.reader.own_grants(&key, self.keel.recency)).await?)
     }
 }
 

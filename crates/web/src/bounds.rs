@@ -77,9 +77,14 @@ impl Turns {
         Self::among(Arc::clone(&self.all_long_jobs), Arc::clone(&self.kept_by_links))
     }
 
-    /// The turns of a link. All links together keep only so many connections.
+    /// The turns of a link. All links together keep only so many connections. Many people may share one, so no upload waits
+    /// for a turn.
     pub fn for_a_link(&self) -> Self {
-        Self { kept: Arc::clone(&self.kept_by_links), ..self.for_another() }
+        Self {
+            kept: Arc::clone(&self.kept_by_links),
+            uploads: Semaphore::new(OPEN).into(),
+            ..self.for_another()
+        }
     }
 
     pub fn open(&self, request: &Extensions) -> Result<Turn, Failure> {

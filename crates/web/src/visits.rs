@@ -118,7 +118,8 @@ impl Visits {
         let (request, body) = request.into_parts();
         let link: ShareLink = request.uri.path().parse()?;
         let Query(asked) = Query::<Asked>::try_from_uri(&request.uri).map_err(Failure::malformed)?;
-        let rest = request.uri.path().splitn(5, '/').nth(4).unwrap_or_default();
+        // The link ends in a slash, and people add another.
+        let rest = request.uri.path().splitn(5, '/').nth(4).unwrap_or_default().trim_start_matches('/');
         let rest =
             percent_decode_str(rest).decode_utf8().map_err(Failure::malformed)?.into_owned() + &asked.name;
         if rest.len() > PATH_BYTES {
@@ -151,7 +152,7 @@ impl Visitor<'_> {
             Method::PUT => self.take(body, &request.headers).await,
             Method::POST if is_from_a_browser(&request.headers) => self.take_many(body).await,
             Method::GET if asked.cluster.is_some() => Ok(self.visits.cluster_file.clone().into_response()),
-            Method::GET | Method::HEAD if self.grant.right == Right::Add => self.show_box(wants_a_page),
+            Method::GET | Method::HEAD if self.grant.right == Right::Add => self.show_box(wants_a_page).await,
             Method::GET | Method::HEAD if !self.grant.covers_all_of(&self.grant.folder) => {
                 self.show_its_file(&request.headers, wants_a_page).await
             }
@@ -179,8 +180,9 @@ impl Visitor<'_> {
         }
     }
 
-    fn bytes_left(&self) -> u64 {
-        self.grant.link.map_or(0, |link| link.bytes_left)
+    async fn bytes_left(&self) -> Result<u64> {
+        let grants = self.project.own_grants_at(&self.path()).await?;
+        Ok(grants.iter().find_map(|grant| grant.link).map_or(0, |link| link.bytes_left))
     }
 
     async fn send(&self, path: &str, headers: &HeaderMap) -> Result<Response> {
@@ -227,39 +229,38 @@ impl Visitor<'_> {
         Ok(([(header::CONTENT_TYPE, "text/plain; charset=utf-8")], Body::from_stream(lines)).into_response())
     }
 
-    fn show_box(&self, wants_a_page: bool) -> Result<Response> {
-        match (self.rest.is_empty(), wants_a_page) {
-            (false, _) => Err(Failure::new(StatusCode::FORBIDDEN, "this link takes files, and shows none")),
-            (true, true) => Ok(self.page().drop_box(self.bytes_left()).into_response()),
-            (true, false) => {
-                Ok(format!("This link takes up to {}: curl -T FILE LINK/\n", size(self.bytes_left()))
-                    .into_response())
-            }
+    async fn show_box(&self, wants_a_page: bool) -> Result<Response> {
+        if !self.rest.is_empty() {
+            return Err(Failure::new(StatusCode::FORBIDDEN, "this link takes files, and shows none"));
         }
+        let room = self.bytes_left().await?;
+        if wants_a_page {
+            return Ok(self.page().drop_box(room).into_response());
+        }
+        Ok(format!("This link takes up to {}: curl -T FILE LINK/\n", size(room)).into_response())
     }
 
-    /// The ring decides. This only spares everyone an upload that it would refuse.
-    fn require_room_for(&self, body: &Body) -> Result<()> {
+    fn require_a_drop_box(&self) -> Result<()> {
         if self.grant.right != Right::Add {
             return Err(Failure::new(StatusCode::FORBIDDEN, "this link only reads"));
-        }
-        if body.size_hint().lower() > self.bytes_left() {
-            return Err(Failure::new(
-                StatusCode::PAYLOAD_TOO_LARGE,
-                format!("this link has only {} left", size(self.bytes_left())),
-            ));
         }
         Ok(())
     }
 
     async fn take(&self, body: Body, headers: &HeaderMap) -> Result<Response> {
-        self.require_room_for(&body)?;
+        self.require_a_drop_box()?;
         uploads::require_a_whole_file(headers)?;
         if self.rest.is_empty() || self.rest.ends_with('/') {
             return Err(Failure::malformed("name the file, as `curl -T FILE LINK/` does"));
         }
+        // The ring decides. This only spares everyone an upload that it would refuse.
+        let bytes_left = self.bytes_left().await?;
+        if body.size_hint().lower() > bytes_left {
+            let why = format!("this link has only {} left", size(bytes_left));
+            return Err(Failure::new(StatusCode::PAYLOAD_TOO_LARGE, why));
+        }
         let _room = uploads::room_for(body.size_hint().upper(), &self.turns, &self.visits.budget).await;
-        let bytes = uploads::at_most(body, self.bytes_left());
+        let bytes = uploads::at_most(body, bytes_left);
         let receipt = Receipt::of(
             &self.visits.keel,
             &as_dropped(self.project.write_from(&self.path(), bytes, Condition::Absent).await)?,
@@ -272,7 +273,7 @@ impl Visitor<'_> {
     }
 
     async fn take_many(&self, body: Body) -> Result<Response> {
-        self.require_room_for(&Body::empty())?;
+        self.require_a_drop_box()?;
         let (files, _room) = uploads::read_files(body, &self.turns, &self.visits.budget).await?;
         let saves = files.iter().map(|file| async move {
             let path = self.path() + &file.name;

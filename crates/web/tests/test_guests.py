@@ -1,9 +1,13 @@
 """Links and shared folders, in a browser and with curl."""
 
+import contextlib
+import http.client
 import io
 import json
+import select
 import subprocess
 import zipfile
+from urllib.parse import urlsplit
 
 import pytest
 from selenium.webdriver import Keys
@@ -37,6 +41,7 @@ def test_a_link_reads_its_folder_and_nothing_else_until_it_is_withdrawn(cluster,
         (200, b"c.html\n"),
         (200, b"open/a b.txt"),
     ]
+    assert [curl(url + "/"), curl(url + "/a%20b.txt")] == [curl(url), (200, b"open/a b.txt")]
     for outside in ["../opener", "%2e%2e/secret/d", "?name=../secret/", "gone", "/secret/d", "../?zip"]:
         assert curl(url + outside)[0] == 404, outside
     assert zipfile.ZipFile(io.BytesIO(curl(url + "?zip")[1])).namelist() == ["open/a b.txt", "open/sub/c.html"]
@@ -72,7 +77,7 @@ def test_a_name_behind_a_symbolic_link_is_not_called_missing(cluster, project, l
 def test_a_link_to_a_file_gives_that_file_alone(cluster, browser, project, link, tmp_path):
     url = link("opener")
     assert [curl(url), curl(url + "opener")] == [(200, b"opener")] * 2
-    assert [curl(url + rest)[0] for rest in ["x", "/", "../open/"]] == [404] * 3
+    assert [curl(url + rest)[0] for rest in ["x", "opener/", "../open/"]] == [404] * 3
     browser.get(url)
     assert browser.download(browser.find("#download").click).read_bytes() == b"opener"
     cluster.keel("link", "open", url, tmp_path / "holder")
@@ -96,6 +101,42 @@ def test_a_drop_box_takes_new_files_up_to_its_limit_and_shows_none(cluster, brow
     browser.shows("that name is taken")
     assert {"open/small", "open/large", "open/curled"} <= set(listed(cluster, project))
     assert cluster.keel("cat", f"keel://{project}/open/a b.txt") == b"open/a b.txt"
+
+
+def test_slow_senders_keep_no_other_out_of_a_drop_box(link):
+    url = link("open/", "--right", "add")
+    sockets = []
+    with contextlib.ExitStack() as senders:
+        for number in range(8):
+            slow = senders.enter_context(contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc)))
+            slow.request(
+                "PUT", f"{urlsplit(url).path}{number}", None, {"Content-Length": 10**6, "Expect": "100-continue"}
+            )
+            # The site asks for the body once the upload has its turn.
+            assert slow.sock.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+            sockets.append(slow.sock)
+        assert curl("-T", "-", url + "quick", stdin=b"x")[0] == 200
+        # None has been answered, as it would be if it had stalled and made way.
+        assert not select.select(sockets, [], [], 0)[0]
+
+
+def test_a_drop_box_has_the_room_of_its_own_ring(cluster, project, link):
+    cluster.keel("admin", "split", "--at", f"{project}/p", "--yes")
+    url = link("secret/", "--right", "add", "--limit", "1MB")
+    assert curl("-T", "-", url + "/first", stdin=b"x" * 900_000)[0] == 200
+    assert b"100.0 kB" in curl(url)[1]
+
+
+def test_a_link_whose_maker_was_revoked_is_not_listed(cluster, project, link, tmp_path):
+    eve = cluster.enrol("eve", tmp_path)
+    cluster.keel("share", project, "eve", "--right", "owner")
+    cluster.keel("link", "create", f"keel://{project}/secret/", KEEL_HOME=str(eve))
+    link("open/")
+    assert len(cluster.keel("link", "ls", project).splitlines()) == 2
+    cluster.keel("admin", "revoke", "eve", "--yes")
+    assert [line.split()[-1] for line in cluster.keel("link", "ls", project).splitlines()] == [
+        f"keel://{project}/open/".encode()
+    ]
 
 
 @pytest.mark.usefixtures("link")

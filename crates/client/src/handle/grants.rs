@@ -1,5 +1,7 @@
 //! Rights that are limited to a folder, to adding files, or in time (rule W28).
 
+use std::collections::BTreeSet;
+
 use keel_proof::grant::{Grant, GrantChange};
 use keel_proof::{Found, Invalid, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right};
 
@@ -38,12 +40,22 @@ impl User {
         Ok(all)
     }
 
-    /// Each ring's grants in turn, read fresh.
-    pub async fn grants_in_all_rings(&self, project: ProjectId) -> Result<Vec<(PublicKey, Grant)>, Error> {
+    /// The links that work in each ring in turn, read fresh.
+    pub async fn links_in_all_rings(&self, project: ProjectId) -> Result<Vec<(PublicKey, Grant)>, Error> {
         let mut all = Vec::new();
         let mut next = Some(Key::new(project, ""));
         while let Some(key) = next {
-            all.extend(self.grants_at(&key, Recency::Fresh).await?);
+            // A ring keeps the links of a key that has been revoked or ended, though none of them works.
+            let mut makers = BTreeSet::new();
+            for (holder, grant) in self.grants_at(&key, Recency::Fresh).await? {
+                let works = grant.link.is_some()
+                    && (makers.contains(&grant.by)
+                        || !self.grants_usable_by(&key, holder, Recency::NEVER_BACKWARD).await?.is_empty());
+                if works {
+                    makers.insert(grant.by);
+                    all.push((holder, grant));
+                }
+            }
             next = self.members_at(&key, Recency::Fresh).await?.next_part(project);
         }
         Ok(all)
@@ -51,7 +63,16 @@ impl User {
 
     /// The grants that this user may use in the ring that holds this key.
     pub async fn own_grants(&self, key: &Key, recency: Recency) -> Result<Vec<Grant>, Error> {
-        let (reading, _) = self.ask(key, Query::GrantsOf(key.clone(), self.key()), None, recency).await?;
+        self.grants_usable_by(key, self.key(), recency).await
+    }
+
+    async fn grants_usable_by(
+        &self,
+        key: &Key,
+        who: PublicKey,
+        recency: Recency,
+    ) -> Result<Vec<Grant>, Error> {
+        let (reading, _) = self.ask(key, Query::GrantsOf(key.clone(), who), None, recency).await?;
         let Found::Grants { grants, .. } = reading.found else { unreachable!("grants were looked up") };
         Ok(grants.into_iter().map(|(_, grant)| grant).collect())
     }

@@ -370,6 +370,43 @@ fn w29_a_link_ends_with_its_makers_right() {
 }
 
 #[test]
+fn w29_a_link_stays_ended_when_its_maker_is_an_owner_again() {
+    const SECOND: u32 = 33;
+    const LATE: u32 = 34;
+    const THEIRS: u32 = 35;
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.run(OWNER, file(""), share(SECOND, Some(Right::Own))), DONE);
+    ring.link(GUEST, "", Right::Read, 0);
+    ring.give(OTHER, "", Right::Add, None);
+    let until = Some(Time((ring.time + 10 * MINUTE).0 / 1_000_000 * 1_000_000));
+    let link = |who| {
+        let link = Some(grant::Link { bytes_left: 0 });
+        Op::Grant(Box::new(GrantChange {
+            who: public(who),
+            folder: "".into(),
+            right: Some(Right::Read),
+            until,
+            link,
+        }))
+    };
+    let steps = [
+        (OWNER, link(LATE)),
+        (SECOND, link(THEIRS)),
+        (SECOND, share(OWNER, Some(Right::Write))),
+        (SECOND, share(OWNER, Some(Right::Own))),
+    ];
+    // A later ring that catches up may execute all of these in one block.
+    let mut draft = ring.draft();
+    for (author, op) in steps {
+        assert_eq!(draft.push(ring.entry(author, file(""), op)).unwrap(), DONE);
+    }
+    ring.commit(draft);
+    let rights = [GUEST, LATE, THEIRS, OTHER].map(|who| ring.shown(who));
+    assert_eq!(rights, [None, None, Some(Right::Guest), Some(Right::Add)]);
+    assert_eq!([GUEST, LATE, THEIRS].map(|who| ring.tells(who, listing("", false))), [false, false, true]);
+}
+
+#[test]
 fn w29_a_drop_box_counts_a_bundle_only_when_it_is_published() {
     let mut ring = Ring::with_project();
     ring.link(GUEST, "in/", Right::Add, 3 * grant::LEAST_DROPPED_BYTES);
