@@ -146,6 +146,8 @@ class Trial:
         journals, top = ["--journals", self.folder / "journals"], self.folder / "mount"
         subprocess.run(["keel", "mount", "--background", *journals, "keel://demo/m", top], check=True)
         try:
+            with pytest.raises(PermissionError):
+                (top / "latest").symlink_to("z")
             (top / "z/guest-write-S3-new").rename(top / "z/renamed")
         finally:
             command("unmount", *journals, top)
@@ -169,6 +171,28 @@ class Trial:
             command(*withdrawal, user=owner)
             for interface in self.interfaces():
                 self.try_once_withdrawn(interface)
+
+
+def test_a_pass_that_was_held_back_gives_a_guests_next_no_leave_to_replace(name, project, tmp_path):
+    command("admin", "invite", name, "--out", tmp_path / "invite", "--yes")
+    command("login", tmp_path / "invite", user=tmp_path / "guest")
+
+    def sync(local, **files):
+        for path, text in files.items():
+            (tmp_path / local / right).mkdir(parents=True, exist_ok=True)
+            (tmp_path / local / right / path).write_text(text)
+        command("sync", tmp_path / local, f"keel://{name}/", user=tmp_path / "guest")
+
+    for right in ["write", "add"]:
+        command("share", f"keel://{name}/{right}/", name, "--right", right)
+        project.write(f"{right}/taken", b"the owner's")
+        with pytest.raises(OSError, match="held back"):
+            sync(right, file="first", taken="hers")
+        sync(f"other-{right}", file="second")
+        (tmp_path / right / right / "taken").unlink()
+        with pytest.raises(OSError, match="conflict"):
+            sync(right)
+        assert project.read(f"{right}/file") == b"second"
 
 
 @pytest.mark.usefixtures("lab")

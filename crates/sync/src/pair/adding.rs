@@ -1,9 +1,11 @@
 //! A sync by someone who may only add to the folder. She gets no listing, so her record stands for it, and the ring refuses
 //! whatever would replace another's file.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
-use keel_client::{Class, Recency};
-use keel_proof::{Condition, Hash, RequestId};
+use keel_client::{Class, Error, Pick, Recency};
+use keel_proof::{Condition, Hash, Key, RequestId};
 
 use super::judge::Action;
 use super::plan::Update;
@@ -62,17 +64,42 @@ impl Pair<'_> {
         Ok(holds.then(|| Agreed { source: entry.state(last.source.content), ..last }))
     }
 
-    pub(super) fn condition_to_add(&self, name: &str) -> Condition {
-        let record = self.record.borrow();
-        match record.get(name).and_then(|last| last.destination.version) {
-            _ if name.ends_with('/') => Condition::Absent,
-            // A save whose answer was lost may have applied. The ring lets her replace only her own.
-            _ if self.options.force => Condition::Always,
-            _ if record.sent.since(name).is_some() && !record.sent.has(name, conflict_mark()) => {
-                Condition::Always
-            }
-            Some(number) => Condition::Version(number),
-            None => Condition::Absent,
+    /// The names whose saves may have applied in an earlier pass, which got no answer.
+    pub(super) fn names_in_doubt(&self) -> BTreeSet<String> {
+        self.record.borrow().sent.names().filter(|_| self.may_only_add).cloned().collect()
+    }
+
+    /// Call it after a pass. If every request was answered, those that are not in the record did not apply.
+    pub(super) fn end_doubts(&self, earlier: &BTreeSet<String>, errors: &[anyhow::Error]) -> Result<()> {
+        let mut causes = errors.iter().filter_map(keel_cause);
+        if self.may_only_add && causes.all(|cause| cause.class() != Class::Unavailable) {
+            self.record.borrow_mut().forget_requests_but(earlier)?;
         }
+        Ok(())
+    }
+
+    pub(super) async fn condition_to_add(
+        &self,
+        name: &str,
+        to: &Key,
+        is_in_doubt: bool,
+    ) -> Result<Condition> {
+        if name.ends_with('/') {
+            return Ok(Condition::Absent);
+        } else if self.options.force {
+            return Ok(Condition::Always);
+        }
+        if is_in_doubt && !self.record.borrow().sent.has(name, conflict_mark()) {
+            let latest = match self.session.user.stat(to, Pick::Latest, Recency::Fresh).await {
+                // ⚠ Only where she may not read does the ring let her replace nothing but her own.
+                Err(Error::Denied) => return Ok(Condition::Always),
+                found => found?.value,
+            };
+            if let Some(own) = latest.filter(|it| self.record.borrow().sent.has(name, it.request)) {
+                return Ok(Condition::Version(own.number));
+            }
+        }
+        let recorded = self.record.borrow().get(name).and_then(|last| last.destination.version);
+        Ok(recorded.map_or(Condition::Absent, Condition::Version))
     }
 }

@@ -184,6 +184,7 @@ impl<'a> Pair<'a> {
             syncing: Default::default(),
             is_unconditional: plan.is_unconditional,
             has_name_taken: false.into(),
+            in_doubt: self.names_in_doubt(),
         };
         let keep_flushing = async {
             loop {

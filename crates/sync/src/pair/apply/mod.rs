@@ -44,6 +44,8 @@ pub struct Applier<'a> {
     pub is_unconditional: bool,
     /// ⚠ What has taken a new local name may be a file that is about to be deleted, under another spelling.
     pub has_name_taken: Cell<bool>,
+    /// See [`Pair::names_in_doubt`].
+    pub in_doubt: BTreeSet<String>,
 }
 
 /// What the record is to have for a name.
@@ -134,6 +136,7 @@ impl Applier<'_> {
             report.errors.push(Waits.into());
         }
         report.errors.extend(folders.iter().rev().filter_map(|folder| self.finish_folder(folder).err()));
+        report.errors.extend(self.pair.end_doubts(&self.in_doubt, &report.errors).err());
     }
 
     /// ⚠ Other authors' links come after the user's own, whatever their places, as their rule needs.
@@ -292,7 +295,9 @@ impl Applier<'_> {
     }
 
     async fn add(&self, update: &Update, to: &Remote, turn: &Turn) -> Result<Copied> {
-        let mut saved = self.save(update, to, self.pair.condition_to_add(&update.name), turn).await;
+        let is_in_doubt = self.in_doubt.contains(&update.name);
+        let condition = self.pair.condition_to_add(&update.name, &to.key(), is_in_doubt).await?;
+        let mut saved = self.save(update, to, condition, turn).await;
         // An owner has taken the file away, as one does with an inbox.
         if let Some(Error::Conflict { live: false, .. }) = saved.as_ref().err().and_then(keel_cause) {
             saved = self.save(update, to, Condition::Absent, turn).await;

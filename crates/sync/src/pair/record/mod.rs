@@ -226,6 +226,14 @@ impl Record {
         flushed.with_context(|| format!("cannot write {}", self.path.display()))
     }
 
+    /// Forgets the requests of each name that has got no new state, other than these.
+    pub fn forget_requests_but(&mut self, kept: &BTreeSet<String>) -> io::Result<()> {
+        let failed =
+            self.sent.names().filter(|name| !kept.contains(*name) && !self.unwritten.contains_key(*name));
+        let failed = Vec::from_iter(failed.cloned());
+        self.sent.settle(failed.iter())
+    }
+
     fn sync_destination(&self) -> io::Result<()> {
         let Some(top) = &self.local_destination else { return Ok(()) };
         let parents = self.unwritten.keys().map(|name| split(name).0);
