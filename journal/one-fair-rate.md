@@ -2,7 +2,7 @@
 
 **Decided:** each member computes a rate from its saves' whole delay, and a client keeps to the word of f+1 of them. What the rate does not allow waits in the client.
 It replaces [credit](credit.md), the door and the probes of [crowds and floods](crowds-and-floods.md).
-**Code:** `consensus/src/rate/`, `machine/src/inbound/stamps.rs`, `client/src/core/save/turns.rs`. Rule L10 of `docs/inside/leaders.md` states it.
+**Code:** `consensus/src/rate/`, `machine/src/inbound/stamps.rs`, `client/src/core/save/{turns,words}.rs`. Rule L10 of `docs/inside/leaders.md` states it.
 
 ## The problem
 
@@ -100,27 +100,116 @@ That last fault matters most: while noise keeps saves late, the rate stays near 
 Four times the load for 20 s leaves 60 s of work, and a request lives for 60 s. A client that keeps every save must so answer late, fail late, or both. Serving the newest first would
 meet the 2 s for those that are answered, but would starve the first files of a copy. So such a crowd can only be promised the ring's full rate, and failures that say "not saved".
 
-## Its size
+## Crowds that save to many projects
 
-It is not smaller than what it replaced. Named durations went from 490 to 495, and shipped lines rose by 333. Credit had one named duration, and hid its other timers as multiples of that. The rate has such multiples too.
+The first simulations had one project. With three rings on the same four servers and 15 projects, the simulator shows what real processes did.
+The load there is 300 saves a second, and then a multiple of 600 for 12 s. A *crowd* is 800 clients, and *gateways* are four clients of 100 users each.
+[The patch](one-fair-rate.patch) applies to de8b3ac3, and has that driver and a switch for most variants below. **Each figure is of one seed,** and a small change moves it by a tenth.
+
+| before → after | answered within 2 s, a second | p99 wait, s | outcomes unknown |
+|---|---|---|---|
+| gateways, 10× | 772 → 965 | 6.6 → 4.7 | 0 → 0 |
+| gateways, 4×, f = 2, a leader killed | 603 → 724 | 4.6 → 4.1 | 0 → 0 |
+| one hot project, 4× | 1,076 → 1,066 | 1.4 → 1.5 | 0 → 0 |
+| impatient crowd, 2× | 516 → 777 | 4.8 → 2.5 | 0 → 0 |
+| impatient crowd, 4× | 345 → 812 | 8.2 → 4.6 | 0 → 0 |
+| impatient crowd, 10× | 162 → 476 | 29 → 7.7 | 910 → 0 |
+| crowd that waits, 4× | 139 → 362 | 54 → 42 | 1 → 0 |
+
+Three changes were kept. Each one's gain is for the crowd at 10×, beside the other changes of that moment.
+
+| change | why | by itself |
+|---|---|---|
+| A member's highest word holds for the projects that it has not named, in all rings. | A client saves to each project seldom, so most of its saves had no word. | 516 in time. With words for one ring only, 176. With none, 168, and 4,900 unknown. |
+| A user's projects in one ring share one window. | Each line could have one save open, however low its rate. | A p99 of 20 s became 7.8. For gateways, 824 in time became 1,018. |
+| Under a rate, the first retry waits 2 to 4 s, and later ones three quarters of the save's age. | In the collapse, members read over twice as many offers as saves to order. | 209 in time became 296 with the later pauses, and 463 with a first one of 4 s. |
+
+### What was dropped
+
+| tried | what it gave |
+|---|---|
+| **Only a quarter of a held-back client's saves have a witness.** | It gained 3 to 8% among honest servers, and was landed before the simulator's tests had all run. It failed the test that kills a leader. On three seeds it cut that test's saves in time from 542, 563 and 619 to 449, 461 and 357, and a light user's leader was replaced on all three. We take it that witnesses must see an overload to name a rate. |
+| A first retry after a fixed 4 s. | A lone save under a rate that was about to end waited that long, and failed a test. So the pause follows the rate. |
+| A gateway earns two saves for each outcome, beyond 32 open for a project. | Nothing beyond the noise: a p99 of 2.6 s against 3.6 in one pair of runs, and 3.8 against 2.6 in the next. With 160 pairs of gateway and project, real processes still sent 6,100 saves in the first second. |
+| Every reply repeats the words for the ring's other projects. | 1,018 in time against 1,012. |
+| A surge is counted over 320 ms, and not 40. | At 2× the p99 fell from 2.7 s to 1.7. At 10× the first second's rose from 1.9 to 3.2. Both windows together were not tried. |
+| Users are remembered for 2 or 16 s, a floor of 3%, or a gain of 1. | Worse, or within the noise. |
+| Half the target. | 541 against 463. But a leader could then bring a rate about without being replaced. |
+| Fewer pushes to connections that are idle. | 605 to 663 against 492 at 10×, and up to 12% less at 2×. |
+
+### A rate that starts on noise
+
+On 24 noisy machines a rate began at a peak that the ring carried. We tried starting it only at twice the lateness. The simulator shows no gain from that.
+Slow disks, and freezes of 100 to 300 ms on every primary, gave much the same waits with either start as with no rate, for as long as the ring kept up.
+Just beyond that point no rate answered 232 a second in time, today's start 921, and the later one 866. So the start is unchanged. Clients that freeze were not simulated.
+
+### A hot ring's leader resigns
+
+On a shared core, that leader's passes are the longest, at 20 to 56 ms. So it ails by rule L11, resigns, and its heir does the same: 4 to 12 changes in 20 s. Two cures failed.
+
+- **Count a starved loop as full while a surge is held to a rate.** Still 12 changes. The loop's busy share falls to 60 or 70% in exactly the seconds that have the stalls.
+- **Count no stall under 80 ms then.** The hot project had 2, 0, 2 and 0 changes. But a flood, which had replaced no leader, now replaced 4 to 10.
+  The resignations that we looked at fit one cause: a member with no rate goes on counting, and looks sick beside those that have stopped.
+
+The next try should leave the figure true, and excuse only the resignation.
+
+## The targets
+
+`stress.py overload`, in the development profile. **The machine had a load average of 70 to 180 on 32 cores,** and the load itself ran up to 1.7 s late. So these are no benchmark.
+A ramp there found 970 a second, which flatters every row, so "carried" is the idle machine's figure from above. Crowds warmed up for 40 s, and not 8.
+
+**No run is of the final code.** Both builds have the second cure above. Build A also has the sampled witnesses and the fixed 4 s, and B has neither. Each figure is one seed.
+
+| row | build | within 2 s, % (90) | p99 wait, s (2) | normal after, s (3) | leaders replaced (0) |
+|---|---|---|---|---|---|
+| gateways, 2× | A | 97, 96, 87 | 1.5, 1.5, 1.5 | 1, 1, 1 | 0, 0, 0 |
+| gateways, 4× | A | 93, 107, 93 | 1.7, 1.7, 2.0 | 2, 2, over 10 | 0, 0, 0 |
+| gateways, 10× | A | 25, 109, 92 | 8.1, 3.6, 2.6 | 3, 3, 2 | 0, 0, 0 |
+| | B | 43, 71, 88 | 5.8, 4.6, 4.6 | 2, 2, 2 | 4, 0, 0 |
+| impatient crowd, 2× | A | 94 | 2.0 | 2 | 0 |
+| impatient crowd, 4× | B | 39 | 5.9 | over 10 | 2 |
+| impatient crowd, 10× | A; B | 98; 41 | 7.6; 7.9 | 3; 8 | 4; 0 |
+| narrow links, 4× | A | 114, 118 | 3.8, 2.7 | 2, 2 | 0, 0 |
+| hot project | A; B | 84, 83, 73; 79 | 2.4, 4.2, 2.5; 1.7 | 1, 0, 2; 1 | 2, 0, 2; 0 |
+| two users | A | 107 | 1.9 | 0 | 0 |
+| gateways, 4× of 1,500, f = 2, a leader killed | A; B | 120; 87 | 2.6; 2.8 | 2; 12 | 15; 13, three of them for the kill in A |
+
+Whether B is worse than A, or had the busier minutes, is not known. Its load mostly ran later. The simulator puts them 3 to 8% apart.
+Failures came within 1.3 s at p99, except in the three runs whose load was over a second late. None left its outcome unknown. The lab's checks of promises held wherever we read them.
+
+| missed | figure | the limit, and what shows it |
+|---|---|---|
+| a p99 of 2 s at 10× | 2.6 to 8.1 s | No client holds back before the first word. In one run 6,100 saves got in during the first second, which is 3 s of work. From the sixth second on, the p99 was under 1.9 s. |
+| a crowd is normal after 3 s | 2 to over 10 s; over 7 in the simulator | The words are load. After the overload a member still had 3,500 listeners, and its stamps' lateness swung between 0 and 370 ms at half the load. The rate ends only after 1.5 s under 80. |
+| a crowd that waits | 42 s, simulated | See above: the work outlasts the requests. |
+| a cold crowd | a quarter of the clients wait for 20 to 30 s | The script's warm-up opens 8,000 connections at 2,000 saves a second, which is itself an overload. With 8 s of it, 984 saves failed before the overload, and 52% were in time. With 40 s, none and 86%. New connections still arrived 40 s in, so we suspect the handshakes. |
+| beside a hot project, no failure and 300 ms more | 0, 2, 9 and 0 in 1,000; 0.9 to 2.3 s in its ring | The rate aims for 160 ms of lateness in queues that all share. The simulator's neighbours fail nothing, at a p99 of 0.75 s against 0.18. |
+| beside a flood, 150 ms | a median of 0.7 to 1.7 s, and over 1% of some site's saves fail | The five cores were starved. 569b872d had a median of 0.7 s and a p99 of 3.0 there, **with no such failures:** it lets saves wait where the rate fails them. A connection is blamed only after seconds, which alone is over 1% of a run. |
+| fewer named durations than 474 | 561 | The rate has 6, and these changes added none. The rest came with other features. |
+
+## The known issues
+
+None can leave.
+
+| ids | why |
+|---|---|
+| G4b, K24 | Their tests in the simulator pass. But real crowds still miss, as above. `G4b.py` was not run. |
+| G5b | Both tests in the simulator pass. `G5b.py` exited with 2, since the machine did not carry its load. |
+| JA11 | No leader was replaced on narrow links, but the first saves still wait for seconds. |
+| K29 | Its test still fails as expected. Pulls, prefetches and relays know no account. |
+| K36, K45, K70 | Their tests still fail as expected. They are a joiner's copy, one slow server, and a start on starved processors, and no rate reaches those. |
+| K73, K42, K39, KH20d | They are memory, handshakes, a stolen ring and an owner's many keys. No save queues in any of them. |
 
 ## Next steps
 
-1. Three seeds of every row on an idle machine, with the three changes above.
-2. A floor of a twentieth, a target of 96 ms and a slower rise of the allowed time together took gateways at 10× from 88 to 104%, and from 7.7 to 5.0 s, in one pair of runs on a busy machine. Try each alone.
-3. Floods: trace whether the flooder is ever blamed. Refuse a hoarder before her signature is checked. Remember an offender by her key, without letting her get a shared gateway blamed.
-4. On narrow links leaders are still replaced (JA11). Under a rate, witnesses forward about half of the saves with their content, which they could hold for the target longer.
-5. A hot project's first second stands in the gateway's one connection, in front of its other users' saves. A gateway needs a smaller first window for each project.
-6. A copy keeps 64 files or more in flight, so under about one save a second some expire as "not saved". It should wait before it signs them.
-7. A device's key counts as a user of its own, within its sponsor's share. A lying leader can replay a user's requests on many connections, and so divide her rate at the members that it reaches first.
-8. Reads and uploads have no rate. Of the other known issues of this cause, none was changed:
-
-| ids | why the rate does not reach it |
-|---|---|
-| G5b, K29's reads and uploads | Pulls, prefetches and relays know no account. Each needs a fair queue. |
-| K45 | It is one slow server, and no overload. A transfer must try a second source. |
-| K70, K76 | The wait is a start and a change of view on starved processors. K70's test still fails. |
-| K73, K42, K39, KH20d | They are memory, handshakes, a stolen ring and an owner's many keys. No save queues in any of them. |
+1. Three seeds of every row on an idle machine, with the final code, and `G4b.py` and `G5b.py`. Floods first, beside 569b872d.
+2. Excuse a resignation in a surge, as above.
+3. Count a cold crowd's handshakes that begin and that end. One address has 1,024 places, and a handshake is safe for only 400 ms, so on a starved core they may displace each other.
+4. One word for a connection, in place of one for each project. That would cut the pushes several times over.
+5. Floods: refuse a hoarder before her signature is checked. Remember an offender by her key, without letting her get a shared gateway blamed.
+6. `a_leader_that_hides_the_rate_does_not_let_an_overload_in` has little room: three seeds gave 476, 727 and 305 against its 450, near the final code. Trace the third.
+7. A copy keeps 64 files or more in flight, so under about one save a second some expire as "not saved". It should wait before it signs them.
+8. A device's key counts as a user of its own, within its sponsor's share. A lying leader can replay a user's requests on many connections, and so divide her rate at the members that it reaches first.
 
 ## The rate, step by step
 
