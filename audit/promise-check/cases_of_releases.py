@@ -60,7 +60,7 @@ class Cited(Case):
             must(self.bob, "cp", "-r", fill(self.home / f"{n}", sent), f"{url}/{n}")
             must(self.ann, "snapshot", "create", url, f"s{n}")
             must(self.bob, "rm", f"{url}/{n}/k/größe")
-            must(self.bob, "cp", "-r", fill(self.home / f"{n}-next", {"a": b"two", "y": b""}), f"{url}/{n}")
+            must(self.bob, "cp", "-ry", fill(self.home / f"{n}-next", {"a": b"two", "y": b""}), f"{url}/{n}")
             past, citation = f"{url}@s{n}/{n}", self.home / os.urandom(4).hex()
             self.cited.append((past, must(self.ann, "certificate", "export", past, citation)[0]["id"], files))
             rule("P127 both verifiers take the folder", self.accept(citation, files), [True, True])

@@ -600,7 +600,7 @@ class History:
             if line["code"]:
                 self.breach("P15", "the heavy user got a wrong answer", line)
         for line in self.by["recount"]:
-            if line["listed"] != line["saved"]:
+            if line["files"] != line["saved_files"]:
                 self.breach("P2-P5", "the large project has lost or gained files", line)
         for filled in self.by["filled"]:
             for line in [l for l in self.by["disk"] if "-p" in l["server"]]:

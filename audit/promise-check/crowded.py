@@ -60,7 +60,7 @@ class Run(run.Run):
 
     def audit(self) -> None:
         super().audit()
-        self.world.note("recount", saved=FILES, listed=self.heavy.insist("du", "keel://old/")[-1]["files"])
+        self.world.note("recount", saved_files=FILES, files=self.heavy.insist("du", "keel://old/")[-1]["files"])
 
 
 def main() -> None:

@@ -434,7 +434,7 @@ def removes():
     w = cluster(SIX + ["boston", "hamburg"], SIX[:2], ["miami"])
     (ann,) = users(w, "boston", "ann")
     ring, saver = project(ann, "p"), Bystander(ann, "p")
-    ann.insist("cp", w.scratch / "cluster.toml", "keel://p/z"), keel(None, "admin", "split", "--at", "p/m")
+    ann.insist("cp", w.scratch / "cluster.toml", "keel://p/y"), keel(None, "admin", "split", "--at", "p/m")
     seats = lambda: {it["ring"]: set(it["members"]) for it in status()[1]["rings"]}
     listed = lambda: {it["name"] for it in status()[1]["servers"]}
 

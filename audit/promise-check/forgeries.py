@@ -236,7 +236,7 @@ def stolen_ring():
     """P56: with a quorum of one ring's voting keys, a thief forges epochs that claim another ring, and shows them to clients and servers."""
     w = cluster(SIX * 2, ["bergen", "boston"])
     (ann, cy), (bob,), fake = users(w, "bergen", "ann", "cy"), users(w, "boston", "bob"), w.hosts["bergen-s1"]
-    ring, ours = project(ann, "p", bob, cy), id_of(ann)
+    ring, ours = project(bob, "p", ann, cy), id_of(ann)  # At home with the catalog, so that some quorum shares one member with both.
     old = certificate(ann, "keel://p/first")
     keel(ann, "cp", "-", "keel://p/first", content=b"second")
     leaf = lambda section, key, value: bytes(9) + bytes([len(section)]) + section + u32(len(key) | len(value) << 16) + key + value
@@ -294,7 +294,7 @@ def stolen_ring():
                 return
     colleague.judge("P56", "meanwhile")
     (late,) = users(w, "boston", "late")
-    late.join(ann, "p")
+    late.join(bob, "p")
     expect("P56", keel(late, "cat", "keel://p/first")[1] == "second" and {s.id for s in members(ring)} == {it.server for it in plans[victim].members}, "a new user finds the true ring")
     print([finding["text"] for finding in status()[1]["findings"]])
 

@@ -387,6 +387,11 @@ class Site:
 
     def get(self, file):
         line, page = self.latest(file)
+        if line["status"] == 200 and page["latest"] == "0":  # Only a guess for an upload's condition. A download must agree.
+            second, _, _ = self.call("get", file, "GET", "content", outcome="failed")
+            if second["status"] == 200:
+                return self.get(file)
+            line = {**second, "status": 200} if second["status"] == 404 else second
         if line["status"] == 200 and not page["live"]:
             line.update(outcome="absent", version=int(page["latest"]))
         elif line["status"] == 200:

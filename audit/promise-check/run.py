@@ -32,7 +32,7 @@ class Run:
         self.world = w = World(args.out, scratch, sites + twice, rng.sample(sites, 4), ["lisbon"], args.wan, self.settings, thin=args.scenario == "syncfail")
         sh(f"cp -a {w.admin} {w.admin}2")  # A second profile of the administrator.
         w.note("run", **{k: str(v) if isinstance(v, Path) else v for k, v in vars(args).items()})
-        homes = rng.sample(sites, 3)
+        homes = rng.sample(["boston", "miami", "seattle"] if args.scenario == "robbed" else sites, 3)  # New projects fill one group, so the prey's ring must be far away.
         projects = {"alpha": (self.f, homes[0]), "secret": (self.f, homes[1]), "brief": (self.f, rng.choice(homes))}
         self.prefill(homes[0])
         self.load = L.Load(w, projects, args.seed, args.pause, args.large, args.bulk, args.slow, args.deletes, args.quota, args.wide, args.more)
@@ -712,6 +712,8 @@ class Run:
                 sh(f"cp -a {owner.profile} {w.scratch}/prey")
                 w.note("stolen", ring=ring, servers=three)
                 break
+        if not self.stolen:
+            raise RuntimeError("no ring can be robbed without another that is in use")
         self.lie(w.liars, seconds, ["equivocate", "equivocate", "lie", "replay_old"])
 
         def use(site):

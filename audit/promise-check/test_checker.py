@@ -234,7 +234,7 @@ class BeyondTheAssumptions(unittest.TestCase):
 class LargeStates(unittest.TestCase):
     def broken(self, code=0, listed=9, peak_kb=110):
         history = History([{"op": "projects", "keeps": {}, "projects": {}}])
-        history.by["heavy"], history.by["recount"] = [{"code": code}], [{"saved": 9, "listed": listed}]
+        history.by["heavy"], history.by["recount"] = [{"code": code}], [{"saved_files": 9, "files": listed}]
         history.by["filled"], history.by["disk"] = [{"memory_bytes": 102_400}], [{"server": "a-p1", "peak_kb": peak_kb}]
         history.crowds()
         return [breach[0] for breach in history.breaches]

@@ -250,7 +250,7 @@ def counted() -> None:
             rule("P182 and all that is kept", used() >= len(data), True)
         must(ann, "project", "set", "p", "--quota", "1GB" if DOCTORED else f"{used() + 1000}B")
         empty = fill(ann.home / "empty", {f"{n:0200}": b"" for n in range(400)})
-        rule("P181 empty files fill a quota", attempt(ann, "cp", "-r", empty, "keel://p/e")[0], 6)
+        rule("P181 empty files fill a quota", attempt(ann, "cp", "-rk", empty, "keel://p/e")[0], 6)
         rule("P181 and can be deleted then", attempt(ann, "rm", "-r", "--yes", "keel://p/e" + "x" * DOCTORED)[0], 0)
 
     shaken(members(ring), count)
