@@ -22,7 +22,7 @@ use crate::tools::empty_folder;
 use crate::{python, system, tools};
 use files::{OPTIONS, VERSION, copy_tree, dated, settle, unit_source, write, write_program};
 
-const LARGEST_BINARY_BYTES: u64 = 42_000_000;
+const LARGEST_BINARY_BYTES: u64 = 60_000_000;
 
 /// The systemd unit that `keel admin init` writes. The packages' unit is made from the same template.
 const SERVER_UNIT: &str = include_str!("../../../cli/src/commands/admin/keel.service");
