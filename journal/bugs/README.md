@@ -23,19 +23,21 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 
 - [CL12c](CL12c.md): a confirmation by an owner who missed the lost entries forks the keyring
 - [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
-- [CL46](CL46.md): while a split project's first ring is down, a mount of another ring's folder can rename nothing
 - [CL60](CL60.md): a sync from Keel conflicts with itself when it replaces hard links of one file
 - [CO42](CO42.md): `ok-to-stop` counts a member whose every second sync is slow
 - [CU2](CU2.md): a replay brought erased bytes to a member that never had them
+- [CU3](CU3.md): one lost file keeps a project's erased versions
 - [FC12](FC12.md): an upload makes another program's `open` fail
 - [FE2a](FE2a.md): after a rename elsewhere in the mount, a new folder's rename needs twice its size in quota
 - [FG4](FG4.md): S3 tools do not remove a folder that was saved under umask 027
 - [FG10](FG10.md): `keel run` swallowed a signal that was sent by the program's path, and doubles some others
 - [FM9](FM9.md): one file that the quota refuses stops renames in the whole mount
 - [FM23](FM23.md): sites that take turns through a pipe get a conflict's copy at each turn
-- [FR23](FR23.md): `recover` fails for a loss of bytes that its plan announced
 - [G4b](G4b.md): an overload of minutes takes about a minute to clear
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
+- [GS9](GS9.md): one changed log stops an instrument after a quiet day
+- [GS10](GS10.md): a link's holder can read the catalog
+- [GS11](GS11.md): an adder sets the mode of another's folder
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
 - [K26](K26.md): a member that copies slowly collects nothing
@@ -56,8 +58,10 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [KH21](KH21.md): a retried `DeleteBucket` removed a project that had been made since
 - [KR63](KR63.md): a server kept its copy of a ring that it had left
 - [KR86](KR86.md): deleted names fill a quota
+- [LK9](LK9.md): a guest's move between rings leaves a symbolic link behind
+- [LK12](LK12.md): refused uploads spend a drop box's allowance
+- [NC4](NC4.md): in Python, a `close` during an exception saves only at the end of the file's block
 - [ND4](ND4.md): a file that the quota refused stays refused after it is made small
-- [ND5](ND5.md): a watch commits a marker before an unwatched output, whose mode was set afterwards
 - [NO1](NO1.md): sites that were given up confirm saves again, on their own secondaries' word
 - [NO8a](NO8a.md): a file that was moved to other servers gets no fallback
 - [NR8](NR8.md): at a site that is cut off, someone else's project makes a member's list fail
@@ -66,7 +70,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP53a](OP53a.md): a ring that kept a lost `rotate` takes no order under its repetition
 - [OP61](OP61.md): a `rotate` leaves a server that was added in an outage unable to start
 - [PU5a](PU5a.md): an S3 tool's own pattern passes over a link to a folder
-- [PU7](PU7.md): a lock on a shared log fails for good once another mount has written it
 - [PU10](PU10.md): DuckDB cannot write partitions to a new `keel://` folder
 - [PU13](PU13.md): tools stop in a mount for want of a named pipe or a hard link
 - [PU16](PU16.md): abandoned S3 uploads fill a quota, and are shown as files
@@ -156,6 +159,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CL42](CL42.md): at a full quota, removing a folder's last file left the mount unsaved
 - [CL44](CL44.md): MinIO's JavaScript SDK listed only 1,000 objects, or listed for ever
 - [CL45](CL45.md): a killed mount saved a work item twice, with no word
+- [CL46](CL46.md): while a split project's first ring is down, a mount of another ring's folder can rename nothing
 - [CL47](CL47.md): a colleague's lock got into a citation, and `keel publish` ended it
 - [CL47a](CL47a.md): an S3 tool's sync of a whole bucket ended a mount's lock
 - [CL48](CL48.md): the copy that a mount kept of a colleague's version lacked its labels
@@ -418,6 +422,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FR20](FR20.md): `accept-loss` ended a right that the same profile had given back
 - [FR21](FR21.md): `login` dropped the new addresses in a server's file
 - [FR22](FR22.md): two stale members hid the true catalog, and `recover` dropped all that it had saved
+- [FR23](FR23.md): `recover` failed for a loss of bytes that its plan announced
 - [FS1](FS1.md): `ok-to-stop` and `/health` counted a member that `status` said had lost its content
 - [FS2](FS2.md): a full content disk stopped the server, if its other disk was just inside its reserve
 - [FS3](FS3.md): a member that lacked most of a ring's files counted as whole
@@ -470,6 +475,21 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [G6](G6.md): a reader of four projects stopped everybody's saves of over 8 KiB
 - [G7](G7.md): one user took every place for clients
 - [G7a](G7a.md): a revoked user's connections kept her share of a server
+- [GS1](GS1.md): a guest's symbolic link led a member's read out of the folder
+- [GS2](GS2.md): a copy that saved nothing used up a drop box
+- [GS3](GS3.md): a revoked owner went on reading through her link
+- [GS5](GS5.md): a drop box's limit did not bound the disks
+- [GS7](GS7.md): a guest was denied her folder's past, and a link sees old deletes
+- [GS8](GS8.md): an adder's second sync overwrote a conflict
+- [GS12](GS12.md): `link rm` did nothing while one ring was down
+- [GU1](GU1.md): someone who may add to a nested folder was denied past a split
+- [GU2](GU2.md): copying a folder that held one S3 pair made new, unrelated pairs
+- [GU3](GU3.md): a mount renamed a folder that was gone
+- [GU4](GU4.md): `mkdir` in a mount failed with `ESTALE` below a folder that was gone
+- [GU5](GU5.md): `keel cp -` could save an empty file, and exit with 0
+- [GU6](GU6.md): two sites both rename one folder, and both succeed
+- [GU7](GU7.md): two rivals for a name that a split cuts were both refused
+- [GU8](GU8.md): a mount ran a file that its owner may not run
 - [GW1](GW1.md): an S3 copy put a private project's file in a plain project
 - [GW2](GW2.md): a large file could not be copied back from a snapshot through S3
 - [GW3](GW3.md): `rclone copy --s3-version-at` delivered bytes that were saved after that time
@@ -730,6 +750,20 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [KR97](KR97.md): a member was said to have lost content that its full disk had declined
 - [KR98](KR98.md): a site that crashes just after a save cannot serve that user without a quorum
 - [KR100](KR100.md): a paused machine stopped background work for twice as long
+- [LB1](LB1.md): a passed holder's SQLite log undid another site's commits
+- [LB2](LB2.md): a contended copy silently went file by file
+- [LB3](LB3.md): a copy of new files over a quota saved a part
+- [LB4](LB4.md): a move between rings took a file from under its lock
+- [LB5](LB5.md): an interrupted copy held its room for a day
+- [LB6](LB6.md): a lock wrote an old mapped page over another site's save
+- [LB7](LB7.md): a lock file's removal overtook a folder that was made under it
+- [LK1](LK1.md): an ended link worked again when its maker was an owner again
+- [LK2](LK2.md): the manual's `curl` lines failed with a printed link
+- [LK4](LK4.md): the site told a drop box's holder the first ring's room
+- [LK8](LK8.md): four slow uploads stopped a drop box for its other holders
+- [LK10](LK10.md): a guest's mount took `ln -s`, and then saved nothing
+- [LK11](LK11.md): after a pass that was held back, a guest's `sync` replaced a colleague's file
+- [LR1](LR1.md): a bulk delete said "not saved", and deleted
 - [LS1](LS1.md): `numpy.savetxt` could not write to a binary file
 - [LS2](LS2.md): `keel cp -` with a closed input saved an empty file
 - [MT1](MT1.md): a mount took a restored version for its own lost save, and saved a mixture
@@ -766,6 +800,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [ND1](ND1.md): a sync put an old log beside a database that it left alone
 - [ND2](ND2.md): a watch committed a marker before its output, if the job's log was closed last
 - [ND3](ND3.md): a watch downloaded a marker before its output, whose mode was set afterwards
+- [ND5](ND5.md): a watch commits a marker before an unwatched output, whose mode was set afterwards
 - [ND6](ND6.md): in a mount, a marker overtook its output while another thread started child processes
 - [ND6a](ND6a.md): in a mount, a marker overtook an output of which a slow child had a descriptor
 - [ND8](ND8.md): a watch sent a marker 5 s before an output that was made with `O_TMPFILE`
@@ -832,6 +867,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP28a](OP28a.md): after a restore, a file's only version with bytes expired
 - [OP29](OP29.md): `recover` denied a loss while its survivors were still fetching content
 - [OP30](OP30.md): a backup that was copied file by file restored nothing
+- [OP31](OP31.md): once one version's bytes were lost, no drain succeeded
 - [OP32](OP32.md): `admin revoke` locked a private project for good, though no key was lost
 - [OP33](OP33.md): a project that an S3 tool had removed was lost with its owner's key
 - [OP34](OP34.md): profiles that knew of a removal could neither recover nor reach the removed servers' backups
@@ -883,6 +919,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PC13](PC13.md): just after a split, `project rm` said that an empty project still had files
 - [PC14](PC14.md): after many changes of administrators, `rotate` failed half way and no server could be replaced
 - [PC15](PC15.md): three deletes of a watch waited for each other
+- [PC17](PC17.md): `device rm NAME` could not be run again
 - [PU1](PU1.md): another mount saw a job's marker before the output that was closed first
 - [PU1a](PU1a.md): after a power cut, a mount saved a marker whose output was lost
 - [PU2](PU2.md): after `gzip` in a mount, Keel deleted the source before it had the result
@@ -893,6 +930,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PU4a](PU4a.md): a copy parted a database from its log
 - [PU5](PU5.md): a data set in which one file was a link read back with half of its rows
 - [PU6](PU6.md): a request with its bucket in the host name acted on another project
+- [PU7](PU7.md): a lock on a shared log fails for good once another mount has written it
 - [PU8](PU8.md): on a shared FUSE disk, `sync` unlinked a file that another machine was writing
 - [PU9](PU9.md): Amazon's CRT client could not download an empty object
 - [PU11](PU11.md): two mounts that made one file with the same bytes got a conflict
@@ -928,6 +966,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [SC1](SC1.md): a member that refills one ring is accused in its others
 - [SC2](SC2.md): a member that was away copies the state again and again
 - [SE1](SE1.md): a secondary that restarts as keeper never fetches the map
+- [SE2](SE2.md): after a restart, a stand-in keeper hides its map from a recovery
 - [SN1](SN1.md): `publish` could not remove a file from a private project
 - [SN2](SN2.md): a version that S3 had once undeleted could be neither erased nor expired
 - [SN3](SN3.md): five commands took a version that a snapshot kept for gone
@@ -951,6 +990,12 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TR8](TR8.md): `group remove` said "no longer in", and the member kept her rights
 - [TR8a](TR8a.md): `unshare` said that a user was out though it could not read her groups
 - [TR9](TR9.md): a running watch deleted files in a project that had been restored under another name
+- [UP1](UP1.md): status advised erasing what a secondary still served
+- [UP2](UP2.md): nobody could end a revoked user's turn
+- [UP3](UP3.md): `upgrade finish` acted on what it saw before its question
+- [UP4](UP4.md): `remove` went by a stale denial
+- [UP5](UP5.md): the collector deleted a live version's chunks while its index was away
+- [UP6](UP6.md): the upgrade page failed a new operator
 - [WB1](WB1.md): after one unrelated upload, the web site replaced a colleague's newer save
 - [WB2](WB2.md): the web site could not show a snapshot without a quorum
 - [WB3](WB3.md): Delete on a stale page deleted a file of another project of that name
