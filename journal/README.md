@@ -147,6 +147,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Sharing one machine's cores](sharing-one-machines-cores.md): it was not the disk
 - [A busy project, and many rings](a-busy-project-and-many-rings.md): why one project starved, what a burst waits for, and larger blocks when cores are short
 - [Growing the cluster](growing-the-cluster.md): what grew with it after all
+- [The figures of 0.3](figures-of-0-3.md): failures cost less, the peak costs the same, and a burst every 4 s
 - [On separate machines](on-separate-machines.md): the questions that one machine left open, and what limits each answer
 - [A fence ends with its epoch](one-rule-fewer-for-recovery.md): a rule that a later one had made idle
 - [Chains that do not grow](chains-that-do-not-grow.md): orders in handovers, anchors, and pages

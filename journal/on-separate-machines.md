@@ -1,7 +1,7 @@
 # On separate machines
 
 **Decided:** these questions go to separate machines, since one machine of 32 cores cannot answer them.
-**Status:** measured. Every run kept every promise, and the targets for speed are missed. [The benchmarks](../docs/understand/benchmarks.md) have the commands. **Code:** `lab/machines.py`.
+**Status:** measured. Every run kept every promise, and the targets for speed are missed. `git show 569b872d:docs/understand/benchmarks.md` has the commands. **Code:** `lab/machines.py`.
 
 ## The questions
 
