@@ -88,3 +88,10 @@ Not more work: in the table's runs, the last machine had 0.86 and 0.88 of the me
 4. **The loop never rests.** At the peak it runs for 0.6 of the time, and waits for a core for 0.3. At half the peak it is hardly less, since it then makes more blocks. That sets the median.
 
 The disks and the links have room: they are a fifth used. Large files and a large store have no such table yet.
+
+## Do the cures help on noisy hosts?
+
+This question was written before the machines were started. Since the runs above, only a machine's own waits make a disk cold, a pass's budgets grow with its work, and rule L14 sends readers away from an ailing member.
+Leaders that ail resign. One machine cannot say whether these help: at the peak it is out of cores (15 of 16), its data is in memory, and its host takes cores from all servers alike.
+
+So fc9645f4 and 569b872d run the peak in turn on the same 24 machines, three times each. Then come a site lost beside a liar, and two slow leaders.
