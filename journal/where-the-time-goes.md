@@ -1,7 +1,7 @@
 # Where the time goes
 
 **Found:** on 24 shared virtual machines, a72255b8 and 569b872d each carried the peak in one run, and collapsed in the next. The collapse is no regression, and no sick leader: primaries wrongly took their disks for cold.
-Every run kept every promise. **Code:** `lab/machines.py` and `lab/time_table.py`.
+Every run kept every promise. [With the cures](#do-the-cures-help-on-noisy-hosts), disks are seldom taken for cold, and the peak still collapses in some runs. **Code:** `lab/machines.py` and `lab/time_table.py`.
 
 ## The question
 
@@ -95,3 +95,51 @@ This question was written before the machines were started. Since the runs above
 Leaders that ail resign. One machine cannot say whether these help: at the peak it is out of cores (15 of 16), its data is in memory, and its host takes cores from all servers alike.
 
 So fc9645f4 and 569b872d run the peak in turn on the same 24 machines, three times each. Then come a site lost beside a liar, and two slow leaders.
+
+**The answer: the cure for cold disks works, and no gain at the peak could be shown.** Each build answered everything in one run of three. All 14 runs kept every promise, and none was void.
+
+The command is the one above, with `--lead-s 27`, `--set files=40000` and no tracing. The attacks add `flood.toml` or `slow-leader.toml`. The clocks were set before each run, and TCP had its stock buffers. It cost 39 core-hours.
+
+The runs are in their order. Each offered about 150,000 saves and 1.8 million reads. *Never* is a percentile that falls among the failures. *Cold* counts the primaries whose prefetching threads ran 1,000 times a second or more, over the first 24 s.
+
+| build | load | excess: median; p99; worst site's p99 | failed saves; reads | stall | leaders replaced | cold | most taken from a primary; from users | echo late at p99 |
+|---|---|---|---|---|---|---|---|---|
+| fc9645f4 | the peak | 125; 2,540; never | 760; 0 | 812 | 2 | 0 | 1.8; 1.0 | 34 |
+| 569b872d | the peak | 88; 401; 1,121 | 0; 0 | 582 | 1 | 0 | 1.1; 2.1 | 26 |
+| fc9645f4 | the peak | 288; never; never | 31,117; 43,033 | 3,605 | 8 | 0 | 1.7; 1.0 | 45 |
+| 569b872d | the peak | 159; never; never | 5,021; 143,603 | 2,586 | 1 | 2 | 1.7; 1.7 | 39 |
+| fc9645f4 | the peak | 121; 393; 559 | 0; 0 | 624 | 7 | 1 | 1.8; 1.6 | 41 |
+| 569b872d | the peak | 669; never; never | 47,137; 252 | 4,331 | 14 | 3 | 1.5; 1.4 | 62 |
+| fc9645f4 | a lost site, a liar | 107; never; never | 14,492; 128,048 | 19,457 | 9 | 0 | 1.0; 2.1 | 22 |
+| fc9645f4 | slow leaders | 132; never; never | 5,991; 0 | 1,992 | 0 | 0 | 1.5; 1.9 | 34 |
+| fc9645f4 | a lost site, a liar | 114; 242; 329 | 0; 0 | 550 | 2 | 0 | 1.2; 0.8 | 34 |
+| fc9645f4 | slow leaders | 156; 847; 4,185 | 8; 0 | 3,824 | 1 | 0 | 1.3; 0.7 | 53 |
+| fc9645f4 | a lost site, a liar | 111; 242; 294 | 0; 0 | 502 | 7 | 0 | 0.9; 1.1 | 28 |
+| fc9645f4 | slow leaders | 184; never; never | 2,562; 0 | 3,259 | 9 | 0 | 1.4; 2.3 | 44 |
+| 569b872d | a lost site, a liar | 136; 707; 1,381 | 0; 0 | 1,587 | 5 | 1 | 0.8; 2.4 | 19 |
+| 569b872d | slow leaders | 142; 686; 827 | 0; 0 | 560 | 0 | 2 | 1.1; 1.8 | 29 |
+
+### What helped
+
+- **Cold disks.** One of 72 primaries prefetched, against 8 of 40. In the old build's worst run, three did, and those threads queued for about 2.7 cores on each.
+- **A lost site.** In two runs of three, the stall was about 0.5 s, against 1.6 s in the old build's one run. Their worst p99 was the best of all 14 runs.
+
+The cures ran only together, so these runs cannot say what the budgets, resigning or L14 gain alone.
+
+### Why the targets were missed
+
+1. **The loop never rests,** as before. At the peak a busy primary's loop ran for 0.5 to 0.7 of the time, and waited for a core for 0.3. The primaries took about 11 cores in both builds. No run had a median under 88.
+2. **The rate refuses saves.** Every run of the new build with slow leaders refused some as "too busy", and the old build's one run refused none. In the first, all 5,991 were of Boston's users, whose leader was slow and was never replaced.
+   In the first run of the peak, 551 of the 760 were of Miami's users, and the tail rose in the seconds around its leader's resignation. We think that noise and a slow leader together pass the rate's target, and did not trace it.
+3. **Reads can flood the primaries.** In the new build's collapse, no disk was cold, and operations failed at all eight sites. Three primaries resigned within 16 s, the first two before the measured run or as it began.
+   The members' threads for reads took 0.4 to 0.5 of a core, against at most 0.3 in its other runs of the peak. Readers found most servers busy, and a plain read took 775 ms at the median.
+   L14 may spread the overload, since it moves readers and secondaries to members that are nearly full. That is a guess: no run had L14 off.
+4. **One machine of users can fall behind.** In the old build's second run, and the new one's first with a lost site, over 99% of the failures were of Boston's users. Their host took 1.7 and 2.1 of 4 cores, and the lab began operations 1.6 and 1.3 s late at p99.
+   The failures began before any fault. So that run's stall of 19 s is probably the load's own. We did not find out why such a client does not recover within the run.
+
+Plain reads may have become slower. In the runs of the peak that answered all reads, their p99 was 342 and 411, against 154. The secondaries took 7.7 and 7.8 cores, against 6.4.
+
+### Next
+
+Run the peak with L14 off, and trace the rate in a run with slow leaders. Give the users more cores, so that a noisy host cannot fail a run through them.
+One ring beside etcd and 32 primaries were not run, for lack of time. Nor were 1,000 servers, since one machine had shown a worse p99 with 1,000 processes.
