@@ -74,6 +74,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PU13](PU13.md): tools stop in a mount for want of a named pipe or a hard link
 - [PU16](PU16.md): abandoned S3 uploads fill a quota, and are shown as files
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
+- [ZZ2](ZZ2.md): a passed holder's mapped page takes the next holder's file
+- [ZZ3](ZZ3.md): a cut-off mount confirms a SQLite commit that another site rolls back
 
 ## Fixed, no bug, or a limit
 
@@ -1035,3 +1037,4 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC11](XC11.md): a project's writer could overwrite a reader's files through `fs.get`
 - [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
+- [ZZ1](ZZ1.md): a passed holder's DuckDB log was saved beside a newer database

@@ -95,10 +95,10 @@ pub struct UnderLease {
 }
 
 impl UnderLease {
-    /// The file whose lease also guards this one, if it has the name of one of SQLite's logs. SQLite never locks those, and
-    /// replays whichever it finds.
+    /// The file whose lease also guards this one, if it has the name of a log of SQLite or DuckDB. Each of those
+    /// replays whichever log it finds.
     pub fn database_of(log: &str) -> Option<&str> {
-        log.strip_suffix("-wal").or(log.strip_suffix("-journal"))
+        ["-wal", "-journal", ".wal"].into_iter().find_map(|ending| log.strip_suffix(ending))
     }
 
     /// A conflict's copy needs no lease, and nor does a file that has been renamed.

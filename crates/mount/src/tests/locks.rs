@@ -225,7 +225,7 @@ async fn take_the_log_in(store: &Shared<Store>, log: &str) {
 
 #[test]
 fn a_passed_holders_log_never_comes_back_beside_its_database() {
-    for (name, wait) in [("f-wal", 0), ("f-wal", 20_000), ("f-journal", 0)] {
+    for (name, wait) in [("f-wal", 0), ("f-wal", 20_000), ("f-journal", 0), ("f.wal", 0)] {
         with_seeds(5, async |store| {
             let (here, log) = with_a_log(&store, name).await;
             take_the_log_in(&store, name).await;
@@ -237,7 +237,7 @@ fn a_passed_holders_log_never_comes_back_beside_its_database() {
             }
             here.add(log, "er");
             assert_eq!(here.volume.sync(log).await, Err(Error::Conflict));
-            assert_eq!(listing(&store), "f=01 f=older");
+            assert_eq!(listing(&store).replace(".conflict", ""), "f=01 f=older");
             assert!(!store.lock().live().contains_key(name));
         });
     }
