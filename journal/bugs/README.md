@@ -75,7 +75,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PU16](PU16.md): abandoned S3 uploads fill a quota, and are shown as files
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
 - [ZZ2](ZZ2.md): a passed holder's mapped page takes the next holder's file
-- [ZZ3](ZZ3.md): a cut-off mount confirms a SQLite commit that another site rolls back
 
 ## Fixed, no bug, or a limit
 

@@ -106,7 +106,7 @@ fn it_takes_f_plus_one_members_to_hold_saves_to_a_rate() {
 
 #[test]
 fn a_liar_cannot_lower_an_honest_members_rate_nor_raise_that_of_two() {
-    for (honest, lie) in [(&[10][..], 1), (&[10, 20], u32::MAX), (&[10, 20], 0)] {
+    for (honest, lie) in [(&[10][..], 1), (&[10, 20], u32::MAX), (&[10, 20], u32::MAX - 1), (&[10, 20], 0)] {
         let (ring, mut stage) = Stage::limited(false, honest, BRISK);
         stage.name(&ring, &[0], lie);
         (0..100).for_each(|_| _ = stage.save_another(&ring));
