@@ -11,17 +11,19 @@ Language models wrote every entry, and made every review and check that one repo
 - [Overload and pacing](overload-and-pacing.md): why honest leaders were deposed (both superseded by the next)
 - [A leader on a full link](a-leader-on-a-full-link.md): witnesses, retries by id, and a window sized by delay
 - [Pacing by what TCP delivers](pacing-by-what-tcp-delivers.md): why real links deposed leaders, and each mechanism switched off in turn
+- [A room for each sender](a-room-for-each-sender.md): why a flood is not read, and why noise kept a rate on
 - [One fair rate](one-fair-rate.md): why every member names it, what stamps can prove, and the first second of a crowd
 - [Credit](credit.md): one model in place of the timers between a caller and a block
 - [Crowds and floods](crowds-and-floods.md): evicted newcomers, turns charged for a lost core, why a crowd is not refused, and a window that feeds itself
 - [An overloaded narrow link](an-overloaded-narrow-link.md): a loss that was a timeout, and why a slower pacer made each save dearer
 - [A long overload](a-long-overload.md): why each new leader failed in turn, and what padding shows of a link
+- [A flat profile](a-flat-profile.md): why a round of work left the peak's cost alone, and code in huge pages
 - [A guided build](a-guided-build.md): training on the lab's load, and why the counts are easily ignored
 - [Late acknowledgements](late-acknowledgements.md): fewer packets for votes, and why the pacer cannot bear them
 - [One tick](one-tick.md): how far apart blocks, syncs, signatures and timers are
 - [One deadline for a leader](one-deadline.md): measured delay with no cap, and late blocks that get fewer
 - [Leaving a leader](leaving-a-leader.md): resigning, doubts, and couriers for new clients
-- [Two slow leaders](two-slow-leaders.md): the attack's first 300 ms, and what a second witness costs
+- [Two slow leaders](two-slow-leaders.md): what a second witness costs, a deadline for proposals, and refused saves
 - [One scheduler for a link](one-scheduler-for-a-link.md): bulk goes last, and why reads stayed slow after a pause
 - [One busy ring](one-busy-ring.md): what bounds it, and what several cores can do for a serial chain
 - [Tests that a change of format flipped](tests-that-a-format-flipped.md): a third complaint that waited, and rounds that gained nothing
@@ -101,6 +103,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [A person's devices](devices.md): keys that prove whose they are, and what a recovery does to them
 - [Grants](grants.md): rights that end, one folder for a guest whose answers are countersigned, and links
 - [A lab's site](a-labs-site.md): signing in, links in a browser, and 300 people at once
+- [The catalog's guests](the-catalogs-guests.md): what a key that is not enrolled may learn, and proofs that show no neighbours
 - [Rights that end](rights-that-end.md): a recovery key that can only add an owner, and a new key after a revocation
 - [Private projects](private-projects.md): keys that no server vouches for, and the attack on the design
 - [S3 as tools expect it](s3-as-tools-expect-it.md): why rclone was slow, and who pays for an MD5
@@ -189,6 +192,8 @@ Language models wrote every entry, and made every review and check that one repo
 - [A review of uploads](review-of-uploads.md): pushes, errands, and the tests that changed with them
 - [A sync that goes on](sync-watch.md): rounds of changed names, growing files, and a million jobs at once
 - [One pass, at once](one-pass-at-once.md): bundles end the guesses at a marker's order, and where they cannot
+- [One moment](one-moment.md): a plain copy of a folder in which jobs are running
+- [A sync in steps](a-sync-in-steps.md): millions of files in 16 bytes of memory each
 - [A sync with little to do](a-sync-with-little-to-do.md): a bookmark, the feed, and 17 bytes for each file
 - [Order and databases in every copy](order-in-every-copy.md): one line for all copies, a database as one publication, and the histories that look alike
 - [A watch that keeps the order](order-in-a-watch.md): turns, pinned files, and what no order can satisfy

@@ -5,7 +5,7 @@
 
 **The problem.** A model's study found that a profile takes 8 to 14% off each role's processor time. [Two earlier tasks](one-tick.md#profile-guided-optimisation) never landed.
 
-**Its gain by itself is not yet measured here.** The one try on an idle machine ran out of time while it built. Neither task has run to its end: `tuned` got through the training and into the second build, with the same ids in the crates that had differed.
+**By itself it gains about 6% of all processor time:** see [a flat profile](a-flat-profile.md#the-guided-build), which ran its steps by hand for `keel-lab` alone. An earlier try on an idle machine ran out of time while it built. Neither task has run to its end: `tuned` got through the training and into the second build, with the same ids in the crates that had differed.
 The packages' first version got as far as its last link. So the size of the packaged binary, against its limit of 42 MB, is unknown.
 
 - **Training** is 0.15 of the peak, and one ring at 5,000 saves a second, on seeds that no benchmark has. Code that the training never runs is compiled for size: the mount, the gateways, sync and recovery. Nobody has timed those.

@@ -24,7 +24,7 @@ Each request asks the ring afresh whether the link works, so a withdrawal needs 
 An owner can make any number of links. So all links together have one person's memory, and 256 requests.
 
 **A wrong guess.** The site first gave the cluster's file to anyone, since it holds no secret. But whoever has it can read the catalog, with every person's and project's name (GS10). Now only a link that works gets it.
-The price is that `keel link open` shows the link to its site, unless it has `--cluster` or a profile. A holder who has kept the file can still read the catalog.
+The price is that `keel link open` shows the link to its site, unless it has `--cluster` or a profile. A holder who has kept the file is now [a guest of the catalog](the-catalogs-guests.md).
 
 **Slips with `curl`.** A resumed upload (`-C`) sends only the file's tail, with a `Content-Range`, and the site saved that as the whole file. `-T -` to a folder's address saved the bytes under the folder's name. Both are now refused.
 

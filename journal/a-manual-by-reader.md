@@ -51,3 +51,9 @@ A model compared the manual's numbers with the constants of 17 crates, and its n
 - `keel sync` ran only when you ran it, and a job had to copy its files. Both predate the watcher and the mount.
 
 Figures of the gateway and of rclone went, since they were of a development build at a load average of 85 to 205. They are in `docs/s3.md` of 2972340d.
+
+## A limit on words
+
+The manual had grown to 66,100 words, against a limit of 65,000. A model took out 1,600, nearly all by tightening sentences. The protocol's reasons and pacing that no argument of safety uses went to [its journal](writing-the-protocol-down.md#reasons-that-are-not-about-safety).
+
+Three more reasons left the manual. Chunks are encrypted deterministically so that resuming, and sending only changed chunks, work as in a plain project. A listing shows a private version that does not open so that it can be deleted. A missing snapshot is 410 because tools take 404 for a file that was never written.

@@ -100,3 +100,7 @@ Another model then read the change for loss of data: the collector's thread, the
 - **Two tests had become races.** They checked what the collector spares without waiting for its thread. They now wait.
 - **Mended later.** The collector may be eight checkpoints behind, and was called off only when the first state after such a recovery was checkpointed. Until then it could delete a node that the copy
   had just found on disk. A copy now gives the store its epoch chain first, and the collector deletes nothing for a checkpoint that this chain has dropped (`a_state_that_a_recovery_dropped_frees_no_node_under_a_copy`).
+
+## The design in short
+
+A map may be far larger than memory. While the disk is slow to answer, other threads first make a dry run of each request's and block's lookups, side by side. That only fills the caches, so it decides nothing (`machine/src/prefetch.rs`).

@@ -91,6 +91,9 @@ A minute's ban for an ignored fetch was not built. An honest parent is that late
 
 We did not trace them. We think that a parent which is 300 ms late passes for the slow pace, and is found only when readers come, which takes longer than the 200 ms that the trial allows.
 
+[A later patch](a-flat-profile-waking.patch) had a follower probe a member as soon as readers come, and leave a parent that is 50 ms behind it. Both rows still missed, at 14.4 s, which is before readers come. So an unread follower also trails by over 700 ms at times. Not kept.
+By our reading, probes and slow pushes both come every 500 ms, so some followers always probe at the phase that hides the lag.
+
 ## The tests that had become weaker
 
 A second model read them again.

@@ -1,6 +1,6 @@
 # A short check
 
-**Decided:** one scheduler, nextest, runs every test, and each cluster reserves cores. All compiling, linting and installing comes first, side by side. What cannot fail, or takes hours, is `cargo xtask long`.
+**Decided:** one scheduler, nextest, runs every test, and each cluster reserves cores. The build comes first, and what only computes runs [on spare cores](#spare-cores). What cannot fail, or takes hours, is `cargo xtask long`.
 There is one outside checker. This holds. The code is `xtask/src/check.rs`, `xtask/tests/outside.rs` and `.config/nextest.toml`.
 
 ## The problem
@@ -64,3 +64,12 @@ One thing is not carried over. The older harness cut the power of real disks und
 The checker's own test doctors a record, at places that depend on what happened in it. A run of one round had no place for two of the 61 doctors. So the check doctors a stored record, in which each finds one.
 
 Neither harness had run in CI. Within an hour of one scenario's joining the check, a change to the spelling of sizes broke its users, which would otherwise have gone unseen until the next audit.
+
+## Spare cores
+
+A cluster reserves two cores and uses a third of them, and half the cores idle during the build's last chain. So clippy, the models, the doctests and the simulator's tests now run at the lowest priority, and reserve nothing. The tests no longer wait for clippy or the models.
+The simulator keeps its own time, so it cannot miss a deadline.
+
+A cluster still reserves two cores. Under a load of 400 on 32 cores, four of some 220 cluster tests found no quorum in time, so we did not crowd them further.
+
+The check's longest test was then the Python suite, at 645 s on a busy machine. It now starts first, with six workers in place of four.

@@ -54,3 +54,7 @@ The price: the first save after a quiet spell can be hidden for up to 1 s longer
 With this change, "current after" in `cargo xtask sim caches "members: Pause"` rose from 1,260 to 2,280 ms, and we suspected the idle rule. But that trial's ring is never idle. The idle catalog's
 followers send less, which changes the seed's later draws. In seed 0 every follower has a working parent after 1.1 s. One then moves back up to a nearer member, twice, and after
 each move trails by 214 to 239 ms for up to three surveys, where the bar is 200. The last such survey is at 2,280 ms.
+
+## The design in short
+
+An answer leaves out the certificate and the nodes that the client says it still holds. A user's floors are in her profile, which commands and gateways share without a lock, so they never go backward on each other (`client/src/floor_store.rs`).

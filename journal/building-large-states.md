@@ -71,4 +71,6 @@ If the forged side still makes more read calls, suspect its collector: a loaded 
 ## The rows
 
 Each row of `lab/size.sh` builds a state of its own, so that one's failure does not spoil the next. All have run with 30,000 files, on the busy machine. With 5 million and a limit of 40 s, the restart, `ls -r`, `du`, `sync` and the split
-each ended at the limit, and said so. The split's project then showed 9.8 million files. No row but the first has run at its full size with the default limit.
+each ended at the limit, and said so. The split's project then showed 9.8 million files. 
+Later, on eight cores and a disk in memory, 20 million files were built and saved in 108 s. The p99 of saves there was 2.9 times that with 100,000 files, and that of skewed reads 2.02 times. We have not looked for the cause.
+[The replay's entry](replaying-from-disk.md#a-replay-within-its-memory) has the rows of 5 million.

@@ -21,6 +21,15 @@ Forged files, a cold ring of four, development builds, and eight cores of a busy
 Both commands still take 1 GB, since a plan lists every step.
 `mv -r` no longer looks up each destination if one listing shows that the folder is new. We had guessed that those lookups were its limit. **No gain was seen.**
 
+Later, on eight cores that came first, each once with 500,000 files:
+
+| | with a line of output made for each file | with only a count |
+|---|---|---|
+| `rm -r` | 18.7 s, 1,002 MB | 14.9 s, 726 MB |
+| `mv -r` | 29.2 s, 1,096 MB | 27.4 s, 858 MB |
+
+The target allows 5 s. A cold listing of those files alone takes that, at 10 µs a file, and the plan needs it before the user can be asked.
+
 ## The limit
 
 In the faster `rm -r`, a member spent 43 µs on a file, and the client 12. In a profile of five seconds, 56% of the member's time was in the dry runs that fetch nodes ahead, and 22% in its workers.

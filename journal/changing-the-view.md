@@ -75,3 +75,10 @@ keep the key, and replacing the key is plain protocol logic that the simulator r
 The protocol leaves out these reasons and details, which still hold.
 
 - **H1.** Views that prepare and never commit can still lengthen the chain, which is why a leader that is far past the last certificate proposes only one block.
+
+## Who leads next
+
+- A member asks for the nearest leader that is fit, not banned, not suspected in another ring, well, and keeping up. It sends that leader its waiting requests as it enters the view.
+- A replaced leader is banned for 3 s if it was down or resigned, and for 55 s if it did not serve. The ban doubles each time, up to 55 s and a day.
+- Once the home member has kept up for 2 s, is well and is not banned, the members ask for its next view.
+- A member that has entered a view which the others never did is a *stray*. After 2 s the others join it, under their present leader.

@@ -1,10 +1,32 @@
 # The figures of 0.3
 
 **Decided:** [the benchmarks](../docs/understand/benchmarks.md) quote every run, those on a contended host too.
-**Status:** measured. Failures cost far less than in `569b872d`. The cost of a load has not fallen, and five figures are worse. **Code:** `lab/`.
+**Status:** measured. Failures cost far less than in `569b872d`. The cost of a load has not fallen, and the peak's waits and two capacities are worse. **Code:** `lab/`.
 
 The machine was virtual, with 32 cores of an AMD EPYC and no other work. The builds were release builds, and ran in turn, the old one first.
 Every run in the tables below kept every promise, and none was void. "Taken" is how long the machine's cores waited for its host, over a whole round of trials.
+
+## Waits: `569b872d` and `0e89f2a9`
+
+These are the latest, and the benchmarks quote them. Cells are the excess in ms. No small save was unanswered. The first four rows ran on one machine, and the others on a second.
+
+| | old 1 | new 1 | old 2 | new 2 | old 3 | new 3 |
+|---|---|---|---|---|---|---|
+| taken, s | 40 | 36 | 26 | 15 | 18 | 24 |
+| the peak: median/worst p99 | 38/100 | 48/134 | 25/53 | 35/69 | 23/46 | 35/67 |
+| a killed leader: worst p99 | 758 | 148 | 718 | 124 | 606 | 128 |
+| two slow leaders: worst p99 | 212 | 191 | 220 | 187 | 224 | 189 |
+| taken, s | 20 | 2 | 16 | 1 | 2 | 2 |
+| light: median, cores | 3.68, 3.64 | 3.74, 3.76 | 3.87, 3.85 | 3.78, 3.80 | 3.73, 3.71 | 3.77, 3.81 |
+| light: cores with 32 primaries, over 8 | 1.72 | 1.18 | 1.65 | 1.17 | 1.60 | 1.19 |
+| 1,000 processes: p99, cores | 106, 23.3 | 60, 10.6 | 63, 22.3 | 7.9, 8.8 | 64, 21.4 | 8.3, 9.0 |
+| 0.548 of the peak on 8 cores: median/p99 | 41/88 | 40/78 | 41/91 | 41/80 | 24/49 | 32/63 |
+| the same: primaries' cores, secondaries' | 5.4, 2.3 | 5.9, 2.0 | 5.4, 2.3 | 5.9, 2.0 | 5.6, 2.2 | 6.0, 1.9 |
+
+**The peak's median was about 10 ms worse in each pair.** We did not trace that. Our guess is the reads that moved from secondaries to members, whose loops saves wait for: primaries take half a core more in the last row.
+So [the gain seen side by side](a-flat-profile.md) does not show against `569b872d`. We did not check that these machines gave the code huge pages.
+
+The stall every 4 s [is gone](rings-with-no-project.md#each-group-in-its-turn). Its first run's 60 ms is unexplained. The capacities below were not searched again.
 
 ## Waits: `569b872d` and `de8b3ac3`
 

@@ -52,3 +52,7 @@ The last four are reasoned, and nothing of them is built. Ruleset 1 stays open u
 - We expected new bytes to change no behaviour. They changed the cluster's id, and through it the timing of a simulated test: see [tests that a change of format flipped](tests-that-a-format-flipped.md).
 - We expected only execution to need the ruleset. A later check before the vote refused any term that spans an outage. Under ruleset 0 every header is of term 0, so no upgraded ring certified anything.
   The archive's test caught it, since the archive is years old. A check that reads a new field must say what it does where that field is always 0.
+
+## Why rulesets, in short
+
+Headers, committees and orders are signed, and are kept for good, so their bytes can never be converted. And a server replays the last blocks of its log at every start, which must give the same roots. So each committee names the ruleset of its epoch.

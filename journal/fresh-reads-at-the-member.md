@@ -84,3 +84,8 @@ A member is crowded above 4,000 reads of one ring a second or 8,000 of all, and 
 At a site with no member, the ring's first secondary asks for attestations every 40 s, so that no reader waits for its links to open.
 A member pushes blocks to its own site every 50 ms, or at once for a reader who waits, and to a site with no member every 12.5 ms. A secondary with no reader for 10 s gets saves every 500 ms, and its next read waits for the newest header.
 A busy secondary with no child gathers pushes of saves and deletes for up to 250 ms, and executes them together. A read whose answer they could change has them executed first (`reads/src/mirror/gathering.rs`).
+
+## Where each read goes
+
+A read goes to the site's member if it is fresh, closely follows its user's save, or is a small one in a busy ring whose home is elsewhere. Otherwise it goes to a secondary, as it does when the site has no member, or that member is silent or crowded.
+A late or lying server costs one more try elsewhere, and a read sends at most 22 requests (`client/src/core/read/`).

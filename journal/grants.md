@@ -23,9 +23,12 @@ Ends are whole seconds, so the first block of a new second is exact. One block e
 
 ## The right to add
 
-`Right::Add` is below `Read`, and the lookup that servers use never gives it. So no path of reading had to change, and one that is written later refuses her too. She can prove her own right, which shows her a few members' keys and the project's totals.
+`Right::Add` is below `Read`, and the lookup that servers use never gives it. So no path of reading had to change, and one that is written later refuses her too. She can read her own right and the project's totals. The proof of her right once showed her other members' keys ([LH3](bugs/LH3.md)).
 One function lists what she may do, and all else needs the right to write. A save tells her whether its name is taken.
 She gets no listing. An empty one would be a wrong answer, on which a sync would act. One of her own files leaks the others' names through its cursor, unless the ring keeps an index for each adder.
+
+**Her sync's record is no listing** (GV1 to GV3). It vouches for a name only if each request for it was answered, and no recovery has come since. Of any other name, and of a database's logs, she asks the ring by a save whose condition cannot hold. That needs no new right, since any conflict tells her as much.
+Her own versions' records would not do, since she sees those for only a day. A plain second save would be refused after that day, and would stall her.
 
 ## Reading one folder
 
@@ -59,6 +62,8 @@ In a first draft only that member told the others. A liar could have told a diff
 ## Links
 
 The first draft made a link an ordinary guest. But strangers share its key. One who dropped a file could then replace another's for a day, and a link to a folder showed every file that had been deleted from it. Hence rule W29.
+
+At first "before the link" compared times, and only the server judged a listing. Now each ring notes its own height with the grant, and the lookups themselves keep to it: [LH2](bugs/LH2.md) and [LH1](bugs/LH1.md) have the options.
 
 ## What is left
 

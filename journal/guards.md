@@ -78,7 +78,26 @@ The calls that remain over 00a1d654's are lookups of files, which MT3 needs. Wha
 
 **S3's upload of one part** is three calls that each wait for a certificate, so 4.5 is its floor. To reach 3.3, `CreateMultipartUpload` must answer without the ring: the id would be a signed `BeginUpload`, and the first part would follow it by X6. A denial would then show only at the first part, and `ListMultipartUploads` at another gateway could lack the upload.
 
-**`publish`** is three updates in turn. Its last could follow the stagings by X6, but a publication cannot see what was staged in its own block.
+The model of S3 lists uploads at three gateways, and P75 says that an upload outlives its gateway, so that was not built.
+
+**`publish`** is now two updates in turn. From ruleset 3 a publication sees what was staged in its own block, so its last request leaves right behind the stagings. It names their count, so one that comes too early is only refused, and is sent again.
+
+**What is left in a mount is one update for each call that must be atomic across sites,** as `strace -T` shows, each at 1.53. An editor's save is three, so its floor is 4.5. `git commit` is six: four lock files and two renames, and two more for each object whose folder exists. `rsync` of ten is 21. The wrong guess above was Git's folders, which now cost nothing.
+Fewer would need a lease of the folder, which every other site's create would have to recall.
+
+Later figures, with an optimised build on eight cores of a busy machine. Only `publish` lost a round trip, from 4.75. The others' margins come from the build and the quieter cores.
+
+| act | temporary folder in memory | on the busy disk | floor | target |
+|---|---|---|---|---|
+| `publish` of ten | 3.25 | 3.31 | 3.0 | 4.5 |
+| `cp` of 1 MB | 2.71 | 2.80 | 2.5 | 2.8 |
+| an editor's save | 4.62 | 4.77 | 4.5 | 4.7 |
+| `git commit` | 9.63 | 9.89 | 9.0 | 10 |
+| `rsync` of ten | 33.8 | 34.4 | 31.5 | 35 |
+| S3's one small part | 4.65 | 4.74 | 4.5 | 3.3 |
+
+`bulk.sh` ran twice so, in memory. In seconds, with 00a1d654's from another machine in brackets: the loader 0.3 (0.4), `diff` 0.1 (0.3), `venv` 8.4 (11.1), its import 0.9 (1.1), a first commit 0.5 (0.5), `git status` 0.4 (0.5), a commit of one 0.9 and 1.6 (1.6), of ten 1.6 (2.5), `rsync` 29 (44), `tar` 14.8 (15.6), and `keel sync` 0.6 (0.5).
+A commit's time depends on how many of its objects' folders exist, which is chance: two runs of a development build took 2.7 and 2.8 for ten.
 
 ## Beside the protocol's rules
 

@@ -44,3 +44,49 @@ Another model read those repairs, and every other change to an existing test fro
 The four new `should_panic` tests are simulated, and each gave the same output in three runs on a loaded machine. So none passes by chance, but a change to the protocol's messages or timers can turn one.
 
 The expected failure `lambda-in-own-thread` raced with its program's end, though it went the same way in 150 runs under load. Its thread now waits for the main one.
+
+## A third reading
+
+A model that had made none of the changes read those from cf968556 to 88bc6178, and ff61fa3f. It built and ran nothing.
+
+### Weaker, and not mended
+
+| test | what is no longer checked |
+|---|---|
+| `audit/bugs/K73.py`, deleted | A primary's memory under 5,000 saves a second, where the margin is thin: 133 MiB of 141. `memory.rs` has that load, but judges only secondaries. `crowded.py` judges primaries, under another load. |
+| `audit/bugs/G5b.py`, deleted | Reads that *fail* after a pause, which only real processes showed. The two simulated tests judge slow reads. The cure was not traced, and two runs passed where about three in eight had failed, so the script may have passed by chance. |
+| `audit/bugs/ZZ2.sh`, deleted | A real mapping under a stalled mount. The new tests have more cases, but a fake stands for the kernel's write-back. |
+| `audit/bugs/JA11.py`, deleted | An overload's first seconds on narrow links, in the long checks. The row `narrow-link` of `stress.py` has that load, but no check runs it. |
+| `a_recovery_key_of_an_earlier_release_is_no_owner_...` | It demanded a refusal at once. Now it plants the chore, and waits for a second and a block. [OP38b](bugs/OP38b.md) states that gap, P290 allows it, and a test of execution has the real upgrade. |
+| The row `projects` of `lab/size.sh` | Ten users make the projects. The figure and its limit are the same, but nothing shows any more that one profile which makes thousands gets slow. No known issue says so. |
+
+`verify_certificate.py` also accepts more: the handover to a repetition, of [OP53a](bugs/OP53a.md). That follows the format's page, but no vector was added for it, valid or not.
+
+### As strict, or stricter
+
+| test | verdict |
+|---|---|
+| `lost_rotations.rs`, `long_absences.rs` | Stricter. Two expected failures must pass. Erased bytes are watched for 60 s in place of 20, in more cases. |
+| `GS10.sh`, `GS11.sh`, `LK9.sh` and `PU13.sh`, deleted | Each has a test with real processes that demands more. GS10's has a guest in place of a withdrawn link, and neither is enrolled. |
+| GS7a, in `execution/grants.rs` | As strict. The link's answer must equal that for a name that never was, and the command's test checks the server's part. |
+| `projects.rs`, `private_projects.rs` of the command; `keys.rs`, `censorship.rs` and the operator of the simulator | As strict, for rule Q13. Users are enrolled, or list only the layout, and a stranger must now list nothing. |
+| `reads.rs`, `updates.rs`, `publications.rs` | As strict. Exactly f+1 members are asked, the bound of 8 KiB is tried on both sides, and each ruleset has its own exact outcomes. |
+| The mount's `fake.rs`, `locks.rs`, `overwrites.rs` | Stricter. Reads of leases may be stale, a lease's guard is checked, and an unlock must succeed. |
+| `lab/pjdfstest.toml` | Stricter: 67 fewer expected failures, and no new one. |
+| The queue's and the stamps' tests, the rest of `sim/src/world`, `rate.rs`, `overloads.py`, four planted bugs | As strict. They follow new signatures. Only a new row, which kills a leader, allows its replacement. |
+| The pin of `GetKept` | Changed, but 569b872d has no such message. |
+| ff61fa3f | Looser only as far as rule R1 allows, by the guard that every other check of liveness has. The whole upgrade must then succeed. It blames the catalog for any first failure, so while the catalog waits for the operator it could hide another. |
+
+### The checker's latest adaptations
+
+These are the seven that [audit/RESULTS.md](../audit/RESULTS.md#adaptations-of-the-checker) listed as unjudged. All stay.
+
+| adaptation | verdict |
+|---|---|
+| `recover`'s minute | Given only if 2f+1 of a ring are gone, as F9 says. That is stricter in `losses.py`. It cited the runbook, which does not name the minute. |
+| The new words of `status` | The record still judges which versions may be unreadable. |
+| The site's guess | Looser for that one request, which no promise covers. A download must agree, and is judged. |
+| Exit code 5 for an upload | Only while the right is in doubt, and with those very words. |
+| Exit code 3 for `link rm` and `device rm` | Only after a retry, a lapse, or a grant that did not succeed. The right counts as ended from then on. |
+| `removes`, `counted`, `seasons` | They demand the same results. |
+| `robbed`, `stolen_ring` | Stricter, since finding no ring to rob now fails. They try fewer placements. |

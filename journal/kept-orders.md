@@ -2,7 +2,7 @@
 
 **Decided:** each signer and server keeps every change of administrators and every revocation beside its key, and thresholds are majorities. It holds, as rule O5 of
 [the protocol](../docs/protocol.md#orders). The code is in `proof/src/cluster/kept_orders.rs`, `admin/src/kept_orders.rs` and `cli/src/commands/admin/signer_files.rs`. The model is `Signers` in `spec/model_restores.py`.
-It ends [OP44b](bugs/OP44b.md), [OP55](bugs/OP55.md), [OP58](bugs/OP58.md), [JA3](bugs/JA3.md) and [FR14a](bugs/FR14a.md), and makes [OP53a](bugs/OP53a.md) rare. The first form took no revocation from a recovery's other signers ([NO4](bugs/NO4.md)).
+It ends [OP44b](bugs/OP44b.md), [OP55](bugs/OP55.md), [OP58](bugs/OP58.md), [JA3](bugs/JA3.md) and [FR14a](bugs/FR14a.md), and made [OP53a](bugs/OP53a.md) rare, which has been fixed since. The first form took no revocation from a recovery's other signers ([NO4](bugs/NO4.md)).
 
 ## The problem
 

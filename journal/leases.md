@@ -53,8 +53,20 @@ At first it guarded the saves of the locked inode, in memory. That lost SQLite's
 The kernel tells of a changed page only when it writes that back, so a file looked unchanged though it was not ([LB6](bugs/LB6.md)). `inval_inode` is the only way to ask, and it also drops the clean pages. So the mount asks just twice: before it gives a lease up, and before a lock gives a file other bytes.
 Asking at each unlock would write SQLite's 32 KiB `-shm` to the journal several times in a transaction. A page that is changed between that question and the kernel's refresh is refused, since it has the old version's bytes around the new ones.
 
+## Three rules after a second try at breaking them
+
+| rule | ends | weighed against it |
+|---|---|---|
+| **A lock is of a name.** Whatever changes or moves that name here rests on its lease, whichever inode has it. | [LG1](bugs/LG1.md), [LG6](bugs/LG6.md) | Letting a locked inode keep its name through any save. Programs here would not see the next holder's bytes. |
+| **A save that changes no byte is no rival.** The write is made on top of it, as if it had come first. | [LG3](bugs/LG3.md), [MO5](bugs/MO5.md), [MO6](bugs/MO6.md) | Doing so only under a lease, which was built too. It leaves `touch log; flock lock ...`, where the lock is another file's. The wide rule needs one exception: an empty file that was made exclusively here, since another site may have broken that lock and made its own. |
+| **A lease covers all that it stands for.** It ends only with every closed file saved, and a folder's move takes it before its first request. | [LG2](bugs/LG2.md), [LG4](bugs/LG4.md), [LG5](bugs/LG5.md), [MO7](bugs/MO7.md), [MO8](bugs/MO8.md) | See those pages. |
+
+[LG7](bugs/LG7.md) and [LG8](bugs/LG8.md) are of shared locks, which take no lease.
+
 ## What is left
 
+- Two moves of one user share a holder, so the first to end may end the other's lease of the same folder. The other then stops ([MO8](bugs/MO8.md)).
+- A move of a log alone, by its name or a pattern, is not refused under its database's lock.
 - A *take* that is held up for over a minute can bring back a lease that a rival has passed and ended meanwhile. The holder's renewal then succeeds. Its saves still name their versions, so no bytes are lost. A renewal that names the number of its take would end that.
 - The limit is the project's, so one writer or guest can use it up. Hers stay for a day after she is revoked.
 - An unlock waits for its last save's answer before it ends the lease. It could follow that save by X6.

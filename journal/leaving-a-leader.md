@@ -1,7 +1,7 @@
 # Leaving a leader
 
 **Decided:** a leader that wakes late resigns, and silence is a *doubt* that lapses when the leader is heard. A witness forwards a save that went to a past leader. A secondary carries a new client's save.
-**Status:** it has not been timed on an idle machine. **Code:** `consensus/src/pacemaker/{vitals,health,silence}.rs`, `replica/forward.rs`, `reads/src/courier.rs`.
+**Status:** holds. [Some targets are missed](#what-is-still-missed). **Code:** `consensus/src/pacemaker/{vitals,health,silence}.rs`, `replica/forward.rs`, `reads/src/courier.rs`.
 
 ## The problem
 
@@ -98,13 +98,60 @@ At 57% busy it changes nothing. When all seven are starved at that peak, nobody 
 - ⚠ The real loop's side has not been measured. A guest kernel that does not account for stolen time counts it as processor time, and there the leader still escapes.
 - Waits of under 20 ms each are no stalls, so a leader that is starved evenly still keeps its place.
 
-## Next steps
+## Did sending readers away spread a collapse?
 
-320 new seeds of the storms passed, from 7,000,000, before that change.
+On 24 machines we suspected rule L14. We ran a fifth of the peak on one machine, with Boston's and Hamburg's primaries frozen for 40% of the time, and the rule on and off.
+Each cell is the cores that the threads for reads took at their heirs, Miami and Bergen, in one run.
 
-1. Run `stress.py grey clean first --seeds 3` and the killed and attacked peaks on an idle machine. `stress.py` now draws its freezes from the seed.
-2. Run `stress.py overload` there too. Servers that share full cores are all starved, so they now count stalls and promise pulses. No leader should change.
-3. Two slow leaders: try sending a neglected save whole while the pool is small. The study's trial went from 491 to 207 ms so. Watch the narrow links.
-4. Reads: tell the reads part of `Health`, send `Crowded`, and have secondaries follow and fetch from another member. Not begun.
-5. Lost packets: not begun. [Votes twice](tcp-or-quic.md) once gained 25 ms at 1%. A busy connection at 5% is nearly always waiting for a packet, so two may gain little.
-6. The heartbeat's deadline in rule L4 stays, for idle and overloaded leaders. No timer could be deleted.
+| frozen, in ms at a time | L14 off | on |
+|---|---|---|
+| 150 | 0.086, 0.084 | 0.086, 0.080 |
+| 150, and all others for 60 in 500 | 0.076, 0.068 | 0.072, 0.065 |
+| 35 | 0.078, 0.081 | 0.086, 0.082 |
+
+The rule moves at most a tenth more onto a neighbour, and the sick members' own threads fall by at most 0.013 of a core. We think that secondaries leave a slow member by themselves. So the rule stays.
+These servers shared their cores and had room, so this shows the load that moves, and not a collapse. A guard that kept the readers while the others are noisy too was written, and dropped for want of a gain.
+
+## Reads beside a sick secondary
+
+A frozen secondary held 3% of its site's reads until their hedge, which came after 40 ms. A client now hedges a plain read after 12 ms, once most answers have come within 6.
+That took the p99 from 47 ms to 18. Busy servers do not answer so promptly, and tokens still bound the hedges.
+
+## What is still missed
+
+**Reads beside a sick member.** Three in ten of the site's plain reads miss its secondaries' caches. The next member is 36 ms away, so a p99 of 25 is impossible without a second copy at the site. It is 44.
+Fresh reads are late in the two or three freezes before the member knows that it ails. Those are about 4% of a run of 20 s, and set the p99. After them it is about 90, against 60.
+Only running each round at two servers would hide the first freeze, at twice the attestations.
+
+**A leader that freezes for 150 or 300 ms.** It mostly goes at its first freeze. The 25 to 40 saves that meet that one change are just over 1% of a run of 20 s, so the p99 falls on either side of 100.
+
+**Lost packets.** [A patch](lost-packets.patch) sends on two connections all the time. These are needless p99s in ms at 5% loss, in the ring that the lossy site leads.
+
+| | `stress.py loss-5`, each seed | primaries send, MB/s | simulated excess, with free copies |
+|---|---|---|---|
+| one connection | 335, 327 | 43 | 203 |
+| proposals, forwards and votes twice | 300 | 80 | |
+| saves and answers too | 275, 226 | 82 | 146 |
+| four connections | | | 95 |
+
+A busy connection is then nearly always waiting for some packet, and blocks form a chain, so two connections are both late. That misses 200 at twice the bytes, which would halve what a narrow link carries.
+A full link loses packets too, so a rule that went by TCP's losses would double the load just then. We did not run it on narrow links. A cure needs parity across packets, and so another transport.
+In the lab, though not in the simulator, the lossy leader resigns by rule L6 within seconds, as it did before. That helps every other site's users.
+
+**A planned change of leader.** A save that has not been committed when the members leave their view starts again. That loses two hops, and the VIEW-CHANGE takes a third.
+Singapore's users also pay 35 ms to reach its stand-in, so the longest wait is 35 + 3 × 75 = 260 ms by arithmetic. It measures 268 to 292, against 250.
+We had all members ask for the home at the same second of the wall clock, so that none would leave its view early. It was 277, and we took that out.
+
+A handover within the view would cost one hop, and so about 110 ms there. It would shorten 50 to 80 of a rolling restart's 26,000 saves that are over 150 ms late, and its p99 meets the target without it.
+But a client learns the leader from a certificate's view, and terms go by it too. So it needs a new field in headers, a new argument and a new model. We did not build it.
+
+## Attacks on the new messages
+
+| message | attack |
+|---|---|
+| a doubt, a pulse's lateness, `LeaderReplaced`, a member's `Crowded` and `Farewell` | `FeignSickness` |
+| no lateness, and no promise of pulses | `FeignHealth` |
+| a carried save, and its votes | `Lie` |
+| the leader that a client names to its witness | `a_user_who_lies_to_her_witnesses_changes_no_leader_and_delays_nobody` |
+
+The storms draw the first three, and `Mutate` forges every field.

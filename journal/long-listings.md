@@ -1,7 +1,7 @@
 # Long listings
 
 **Decided:** a caller that keeps no listing gets it in parts of 10,000 files. A page that is torn after the first part fails the listing.
-**Status:** holds. `sync`, the mount, the plans of `rm` and `mv`, and fsspec's calls still keep theirs. **Code:** `client/src/handle/lister.rs`, `sync/src/parts.rs`.
+**Status:** holds. The mount, the plans of `rm` and `mv`, and fsspec's calls still keep theirs. **Code:** `client/src/handle/lister.rs`, `sync/src/parts.rs`.
 
 **The problem.** The lister held back all of a ring's pages, so that it could start again if a later one was torn (rule Q5). `keel ls` of a million files took 3.6 GB, and printed nothing until it had them all.
 
@@ -26,8 +26,9 @@ A million forged files, a ring of four, development builds, and eight cores of a
 
 `ls` ran first, so it read a cold map. `verify` and Python's `walk` were not measured. We had blamed the lister alone, but `ls` took 2.6 GB more than `du`: it also made JSON for each line, even to print text.
 
+With five million, on eight cores that came first and a state in memory, `ls -r` took 58 s and 74 MB, and began after 0.19 s. `du` took 49 s and 85 MB. No code had changed: the run in which neither ended in 100 s had shared its cores and its disk with five other clusters.
+
 ## Next
 
-- `sync` needs its record on disk, and then the same merge. `Parts` is the input for that.
 - `du` without `-s` keeps a sum for each folder directly below.
 - Each part is fetched only once the last has been used. Fetching one ahead would hide the round trips.

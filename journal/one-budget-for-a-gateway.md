@@ -51,3 +51,15 @@ The growth of a development build's peak, with that one part turned off, and in 
 A connection's buffers went from 400 KiB to 128. On the simulated wide area, three PUTs of 256 MiB took 1.7 to 2.5 s before, in a release build, and 1.7 to 2.6 s after, in a development build. GETs took 0.50 to 0.64 s, and 0.55 to 0.64 s.
 
 The mount reads through the same code. It saved 512 MiB in 4.1 s, where `keel cp` took 3.8 to 3.9, and read them in 1.3 to 1.6 s, where `keel cat` took 1.0 to 1.1. That gap in reading is as it was.
+
+## The parts of the budget
+
+| for | all users | when it is used up |
+|---|---|---|
+| uploads and copies | 384 MiB | The next one waits. |
+| XML, and large `aws-chunked` bodies | 192 MiB | The next one waits. |
+| answers of up to 2 MiB | 128 MiB | The next one is streamed. |
+| downloads that read ahead | 32 at once | The next one is slower. One that stalls gives up its place. |
+| a cache of verified blocks | 64 MiB | Old blocks go. |
+
+One user gets at most half of each of the first three.

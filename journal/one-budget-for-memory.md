@@ -74,7 +74,7 @@ The list of a secondary's cached chunks is instead bounded by count. Its entries
 | run, with 128 MiB unless it says otherwise | before | change | after |
 |---|---|---|---|
 | a soak of 10 minutes at three times the rate, starved of cores | A wiped primary reached 201 MiB while it copied. | Blocks that wait to be executed follow the budget, and checkpoints may be smaller. | 114 MiB at most, in a lighter soak: 8 minutes at twice the rate, with 10,000 and 100,000 files |
-| 4,800 saves a second, on free cores | primaries 195 MiB, secondaries 95 | A small server's checkpoint is paced over less than 2 s. | 153 and 79: see [K73](bugs/K73.md) |
+| 4,800 saves a second, on free cores | primaries 195 MiB, secondaries 95 | A small server's checkpoint is paced over less than 2 s. | 153 and 79. [K73](bugs/K73.md) has the rest. |
 | a million files at 1 GiB, cold | The first 10 s stalled, with waits of 4 to 8 s. We think that the caches had been emptied, since mimalloc returns few of their pages. | From 256 MiB up they keep a fifth of the budget. | no stall |
 
 That last run is `many-files.toml` at a quarter of its load for 20 s, on 16 cores, with the page cache dropped every 2 s. Each column is one run, and the disk was shared.

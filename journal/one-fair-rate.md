@@ -2,6 +2,7 @@
 
 **Decided:** each member computes a rate from its saves' whole delay, and a client keeps to the word of f+1 of them. What the rate does not allow waits in the client.
 It replaces [credit](credit.md), the door and the probes of [crowds and floods](crowds-and-floods.md).
+[A room for each sender](a-room-for-each-sender.md) has since replaced its refusals. The last table here is current.
 **Code:** `consensus/src/rate/`, `machine/src/inbound/stamps.rs`, `client/src/core/save/{turns,words}.rs`. Rule L10 of `docs/inside/leaders.md` states it.
 
 ## The problem
@@ -215,12 +216,17 @@ None can leave.
 
 | step | rule |
 |---|---|
-| lateness | The time from a save's sending to its certificate, less the network's. The client's stamp shows the part in links and sockets. It counts in full only against its own connection, and each sponsor has one vote on the part that all share. |
-| start | At once in a *surge*, when twice as much is sent as usual. Otherwise after 1.5 s of lateness over the target, which is 160 ms. A ring with no quorum starts none. |
-| share | Each sponsor may have what the heaviest now gets certified in any of the member's rings. That is divided by the number of her heavy users, and by each user's connections. |
+| lateness | The time from a save's sending to its certificate, less the network's and the measured delay. That may rise only slowly if twice as much was sent as the member has ever settled since. The client's stamp shows the part in links and sockets. It counts in full only against its own connection, and each sponsor has one vote on the part that all share. |
+| start | At once in a *surge*, when twice as much is sent as is usual and as is settled. Otherwise after 1.5 s of lateness over the target, which is 160 ms. A ring with no quorum starts none. |
+| share | Each sponsor may have what the heaviest now gets certified in any of the member's rings. That is divided by the number of her heavy users, and by each user's connections. A sponsor who asks for under half of that has more. |
 | correction | The share is scaled down, to an eighth at most, while lateness is over the target, and up while it is under. |
-| end | After 1.5 s of prompt saves. A client forgets a word after 10 s, or with its connection. |
+| end | After 1.5 s of prompt saves, or at twice the share. A client forgets a word after 10 s, with its connection, or once the member has given one that is 3 s newer. |
 | other projects | A member's highest word holds for the projects that it has not named, in all its rings. So while a connection has any rate, it is told which of its projects have none. |
-| at home | In one ring, a user keeps open what her rates send in half a second beyond the network's time. She retries after 2 to 4 s, and then ever more seldom. What has waited leaves gradually when the rate ends. |
+| at home | A gateway opens 64 saves in a ring, and two more for each outcome. A line saves up to two turns. In one ring, a user keeps open what her rates send in half a second beyond the network's time. She retries after 2 to 4 s, and then ever more seldom. What has waited leaves gradually when the rate ends. |
 | in doubt | If under f+1 members name a rate, each save goes to one more witness. |
-| ignoring it | A member refuses a user who holds 1.5 s of her share in its pool. A connection that goes on for 2,000 saves beyond twice the rate is read as an offender's. |
+| ignoring it | A member does not read the connections of an account's group while they have brought 512 saves to a pool, and what was settled in the last 0.8 s. That room shrinks to 32 if it holds most of the pool, and others are 25 ms later than usual. |
+
+## Why a backlog waits in the clients
+
+A backlog waits in the clients, where it costs the ring nothing. A leader queues a fraction of a second of work, and keeps no more in flight than
+its members certify in time. So its delay is the members' own, which they measure, and one deadline can tell a liar from a busy leader.

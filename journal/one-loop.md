@@ -112,3 +112,17 @@ An hour later, at `d1ffb8b2`:
 They are 70 of an idle primary's 200 passes a second. Empty blocks, and the lab's delay line, make the rest.
 
 What is left in the profile is flat. At 0.4 of the peak, a primary spends 9% in socket calls, 4% in TLS, 4% in framing and decoding, and 4% in admission and queues. Each step costs two to four times what it does with warm caches.
+
+## One pass, step by step
+
+Waking a thread costs more than handling a message. So one thread, the **loop**, owns the connections for votes and batches. It runs `consensus` on a primary, and `reads` on a secondary (`server/src/main_loop.rs`). Each **pass** runs to completion:
+
+1. It handles what has finished elsewhere, such as a sync, and sends the votes which that has released.
+2. It reads every socket that is ready, votes first, and admits each message to its part's queue.
+3. It checks the users' signatures as one batch.
+4. It hands the machine its messages, and polls it once.
+5. It writes once to each connection that has frames.
+
+Passes begin at least one **tick** apart. That is zero on an idle server, and grows to a few milliseconds as the loop fills (`machine/src/tick.rs`).
+
+Other threads run a primary's `reads` and `chunks` parts, the disk, handshakes, bulk content and heavy blocks. One more shrinks the caches to keep within `memory_bytes`.

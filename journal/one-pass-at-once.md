@@ -1,7 +1,7 @@
 # One pass, at once
 
 **Decided:** all that one `sync`, `cp -r` or round of a watch saves is made in one block, or not at all. A changed file that cannot be copied holds the pass back.
-**Status:** holds for up to 10,000 changes in one ring. It ends PU3a, PU3d, PU3e, ND5 and ND6b there. [What is left](#what-is-left) is ND5a, ND7 and PU3f.
+**Status:** holds for up to 10,000 changes in one ring. It ends PU3a, PU3d, PU3e, ND5 and ND6b there. [What is left](#what-is-left) is ND5a and ND7. PU3f [has been mended](one-moment.md).
 **Code:** `sync/src/pass.rs`, `execution/src/bundles.rs` (rule U5).
 
 ## The problem
@@ -63,7 +63,6 @@ The client of the last row used half as much processor again, or twice. So some 
 | a download (ND5a, ND7) | The same two histories, or a small output and a large manifest within one tick. A disk renames one file at a time, by the label `keel.place`, which is that guess. |
 | over 10,000 changes | A ring waits while it publishes. The cuts go by the files' times. |
 | no room for old and new together | A staged file counts in full. To refuse would stop a growing file that fills half its quota, so the pass takes turns. |
-| a job that runs during the listing (PU3f) | This one can be mended: see below. |
 
 A pass is also sent in turns if others' writes have ended it four times, and in a ring that is not yet under ruleset 3.
 
@@ -73,10 +72,30 @@ Only a commit across rings would end that: a reader of one ring would have to wa
 **Costs.** A killed upload has saved nothing of its last 10,000 files. Their bytes need not travel again, and count against the quota for a day, or until their author needs the room.
 A bundle counts as a move for rule Q5. One that fails still uses up a drop box's bytes.
 
+## A second reading of ND5a and ND7
+
+**No rule in the client ends them.** A rule must either know the order, or need none.
+
+It cannot know it. The two histories in the table leave the same birth, modification and change times on each file, the same times on the folder, and the same order of inodes. In the first, the file that was written first must arrive first. In the second it must arrive last.
+Two files of one tick leave no times at all.
+
+And it cannot do without it. No system call gives two names in an existing folder, and no block spans two rings. These were weighed too:
+
+| option | why not |
+|---|---|
+| Go by the folder's time, which a `chmod` does not move | It passes `ND5a.sh`, and fails with one more file. It also sends `cp -p done.txt status` early, which is right today. |
+| Go by inodes within a tick | It passes `ND7.sh`. A freed inode, or a marker that is rewritten, then puts a small marker before a large output, which is right today. |
+| Refuse a pass whose order is in doubt | A program that writes across a boundary does so within a tick. Nearly every upload to a split project would fail, and every download of a bundle. |
+| Make each name a link through one hidden link, and turn that | `open` and `stat` see all at once. But a listing shows the marker while the output's link leads nowhere, even where the order was known. |
+| Take a lease on each file, so that `open` waits | A name that is not there yet fails at once. |
+| Exchange the whole folder for a copy of hard links | It costs the folder's size, and strands each program that is in the folder or watches it. |
+| Build a new folder under a hidden name, and rename it | Sound if the whole pass is in that one folder. Two new folders may each hold the other's markers. It narrows the bug, and was not built. |
+| Each ring prepares its bundle, and holds fresh reads until the first has decided | It ends the case of two rings, and not that of a disk. A killed client then stops a ring's readers until one of them finishes its commit. |
+
 ## Next steps
 
 1. Count the early refusals of a split upload, and trace the first. Publish without looking up each name again: note in the bundle whether a write has met one of its names.
-2. PU3f: after a plain listing, read again each folder whose change time is past the listing's start, until none is.
+2. A download could build a new folder under a hidden name: see above.
 3. In a split project, send each run of files in one ring as a bundle. That needs a bundle whose folder is cut, and one clearing (X9) for all its names.
 4. A download could fetch all drafts of one block before it renames any. That shortens the window to the renames.
 5. A mount's refused file (ND4) could be saved in a bundle with all that lies between its two states.

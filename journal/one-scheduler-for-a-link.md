@@ -58,3 +58,7 @@ The links were by then 85% used, by half as many pulls again as the load needs. 
 | proposals | at a rate that grows while it is in use, and falls just below what is delivered when a queue of 15 ms stands. If other traffic keeps that queue, blocks get larger, since each costs votes and proofs. |
 | answers to reads | in the room that is left: their rate falls at a queue of 10 ms, to no less than 10 Mbit/s, or a quarter of what proposals have had. The site's own secondaries go first. |
 | large files and copies, to other servers | at once until the link is found full, and then in what answers leave: at least a quarter of that room, two thirds of its best rate, or 50 Mbit/s |
+
+## The design in short
+
+One scheduler shares a primary's link. No rate is configured: TCP's own figures show when the link is full. Votes, heartbeats and pushes go at once. Proposals come next, then answers to reads, and last large files and copies, each with a least share (`machine/src/flow/uplink/`).

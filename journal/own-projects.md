@@ -40,7 +40,22 @@ These are the bytes that `keel ls` received, for a user with one project, in a c
 
 The old way took 6.6 MB among 1,000, and 28 to 35 MB among 10,000. The list adds one answer from f+1 members for each 1,024 projects, and for each ring.
 
-The rings that the client knows are asked while the catalog is, and a right is proved at the floor that its ring's word has raised. By the code that is two fresh reads fewer in a row. It was not timed.
+The rings that the client knows are asked while the catalog is, and a right is proved at the floor that its ring's word has raised. We took that for a gain, and did not time it.
+
+## Round trips
+
+**Wrong guess.** `keel ls` had gone from 2.1 round trips to 7.3, by the study's `acts.sh`. A trace showed five for a ring with a member at the user's site: its fresh answer, two to dial the next members, one to ask them, and one for their own fresh rounds. A ring with no member there took seven or eight.
+
+Two changes make it 3.2, in the best of three runs, and 4.3 in the worst. They were not timed apart.
+
+- The f+1 members are asked at once, and not after the first has answered. By the trace that alone would give four.
+- Their answers are plain ones. One server finds the ring's latest header meanwhile, and the word counts if it has reached that. If not, they are asked again. A ring also runs one fresh round, and not f+1.
+
+The list now takes 93 kB among 10,000 projects, since each ring also proves its latest header.
+
+Three is the floor for a new process that must hear from other sites: TCP, TLS and the question. To reach two, a server at the user's site must collect the members' signed answers over its open links, as rule Q12 does for guests. That was not built.
+
+For NR8 we weighed keeping the last whole list in the profile, and using it within `--max-stale`. That passes `NR8.sh`, and does nothing for a user who has not listed in that time. It was not built.
 
 ## Next
 

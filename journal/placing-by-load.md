@@ -86,3 +86,13 @@ A benchmark of 12 s cannot wait for a cluster to spread. So the lab founds its p
 The protocol leaves out these reasons and details, which still hold.
 
 - **S8.** A ring samples every 32nd update, and keeps the last 96 of those.
+
+## The three decisions
+
+The catalog decides three things, in this order:
+
+1. **Replace.** A dead server's seat goes to the least loaded primary at its site. If none may take it, it goes to the site nearest the ring's home at which the ring has no member.
+2. **Split.** A ring that stays over a limit for three periods splits, unless all its sites have only one primary. So does one with over half the limit and over one group's share.
+3. **Move.** The n-th primary of each site is in the n-th group. One group takes all, up to the limit. Beyond that, enough are opened to give each two thirds of it. A ring moves f seats at a time, the leader's first.
+
+Each move lowers the sum of the squares of the primaries' loads, so under a steady load the moves end. Under a changing load a seat moves at most once in each `--rest`.

@@ -116,3 +116,9 @@ The first of them appends the lost entries again, and takes the rights of those 
 Each later ring of a split project keeps a copy of the entries, and a file is saved only once its ring has the entry with its key. A reader looks in the copies for a key that the first ring lacks.
 Once the first ring has been recovered, `share` and `unshare` read every copy before they append, and so need every ring.
 An owner's `keel accept-loss` puts back the entries that she has seen, and lowers again the rights that she had lowered. If the log has forked, it removes the same members on the other branch. If she has lost her owner's right too, it fails, and names them. Nobody encrypts after such a recovery until an owner has confirmed the members, under a new key (rule W24).
+
+## How the code keeps plain text in
+
+Every call of the library
+names the id, so the library knows without asking anyone. Only the encoder can make a chunk of the type that is sent, and the function that
+signs requests refuses unencrypted metadata for such an id.

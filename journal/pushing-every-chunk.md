@@ -66,3 +66,9 @@ A tree has more leaves than a chain, so a faulty member is less often on the way
 - **A task of its own for MD5 gained little:** 177 to 186 MB/s. We suspect that the runtime ran both tasks on one thread. Each large piece now goes to a blocking thread.
 - **48 MiB in flight was too much.** A download then took 59 of its 60 MiB. The window is 42.
 - Chunks that the ring already has show nothing of the link. Counting them would have let a resumed upload widen the next file's window on a slow one.
+
+## The design in short
+
+A primary pads each new connection for batches, so that a new leader does not wait for slow start (`net/src/padding.rs`).
+
+The members push an upload's chunks down a tree, which takes one round trip. Once a client has so much under way that the tree is the slower, they pull along a chain, in which each member sends a chunk once (`client/src/core/content/`, `chunks/`).

@@ -14,7 +14,7 @@ so at some hundreds of saves a second no round ever ended within 15 s ([SC2](bug
 |---|---|---|
 | where the blocks lie | Files of 1 MiB for each ring, named by height and time. A start lists the names and reads nothing. A thread of their own writes them, and drops what it cannot keep up with. | The vote log has them already, but also has the keys, which must be shredded, and all rings mixed. One file for all rings needs an index. The pack writer's and the checkpoints' threads can both stall a vote. |
 | their content | None. The sender attaches what its packs still have. | With it, each small file would be written a third time, and an erasure would have to find it. A block cannot be cut, since its header has the batch's hash. |
-| content that has expired | A block that is over 15 s old may come without it. The member then checks its content, as after any gap. | To refuse such a block sends every ring that keeps no history back to copying. To take an omission only from f+1 peers moves each such range f+1 times. |
+| content that has expired | Any certified block may come without it. The member then checks its content, as after any gap. | To refuse such a block sends every ring that keeps no history back to copying. To take an omission only from f+1 peers moves each such range f+1 times. |
 | what an erasure does | The bytes were never in the blocks, and a sender leaves them out ([CU2](bugs/CU2.md)). The name and labels leave with the blocks. | Dropping the blocks up to the erasure lets one owner, who erases a scratch version each minute, bring SC2 back. |
 | a copy that takes over an hour | Blocks stay for up to a day while a live member is unfit, or a server sends SYNC. The bound in bytes always holds. | Take the map first, and fetch the content while following. That would delete the transfer's refill, but needs a durable "may not vote yet". Not built. |
 | when to give up | On a denial, once every peer has failed. Silence only doubles the patience. After 30 s without a final block. | By the gap's age, as before, which needs all members to keep the same time. |
@@ -42,6 +42,33 @@ A minute at 5,000 a second would then take 43 s, with little to spare.
 
 A copy of a million files had its map after 15 s, and its content after 112. No thread of the copier was busy for a quarter of that time. Each source reads a refill's chunks 64 at a time, one after another, and a small chunk is a random read.
 
+## A replay within its memory
+
+The bench is one member of four, with 5 million files and 1 GiB, that replays 299,000 random saves from idle peers. It has eight cores of a busy machine, a release build without LTO, and a disk image in memory. Each line is one run, and adds to the one before.
+
+| change | updates a second | most memory |
+|---|---|---|
+| before ([SZ2](bugs/SZ2.md)) | 15,000, until it was killed | 1,230 MiB |
+| The first checkpoint comes after 4,000 updates. A replay pauses once the next is due, and keeps its blocks meanwhile. A range counts 1 KiB for each entry. No recent blocks are kept. | 7,600 | 725 MiB |
+| It pauses only at two checkpoints' worth, and its checkpoints are not paced. The store is quicker, as below. It always prefetches. | 13,200 | 830 MiB |
+| the same with no prefetch, which is how the fault across epochs showed | 5,100 to 5,500 | 760 MiB |
+
+**The checkpoints' thread** took 55 µs an update, and now takes 25. It looked every new node up before writing it, which a serial number above the archive's newest makes needless. And the places in memory were a B-tree that called `memcmp` at each step, and are now buckets.
+**The collector** took 35 µs an update, and takes 13 to 21. It read the list of places once for each live node, and now reads it once in all. Both gains hold for every member of a large ring, and a start with 4 GB of nodes fell from about 3 s of processor time to 2.
+Syncing in pieces of 2 MiB, and not 512 KiB, gained nothing.
+
+**The limit is now the one thread that executes,** at 58 µs an update, and busy for four fifths of the time. Its profile is flat, and mostly copying, laying out and hashing nodes. A save changes three trees: the files, their history, and its length.
+Random saves among 5 million share only the top two or three levels, which a block already copies once. So fingers into the map, or hashing a whole range at once, could save a third at most, by a count of nodes. Neither was built. Sealing the three trees on three threads is the next thing to try.
+
+**The disk** reads 16 kB and writes 7.5 kB for each save, on every member. Seven members at 5,000 saves a second so need about 100,000 reads a second, which is all that our virtual disk gives. That is why the first runs at this size carried under a third of their load.
+
+**An empty member** took 22 s for the map, and then fetched 55,000 small chunks a second from three idle peers. No thread was busy for over three fifths of that time. Nearly half of the busiest was `memcmp` on hashes, which now compare by their first eight bytes, and a missing chunk was looked up three times, and is now twice.
+Each small chunk is still three messages. We did not measure those two changes by themselves.
+
+**With a ring of seven** on those eight cores, which carry far less than 5,000 saves a second, a member voted 31.5 s after 60 s away at 2,000, in 922 MiB. An emptied one voted after 233 s at 500, in 998 MiB, and 198 s of that were its one copy.
+Its replay then made only some 3,600 updates a second. We did not find out why. Its blocks were small, and the cores were shared with six busy members. The full load is yet to be run.
+A drain took 150 s, or 1.10 times its copy, and a split settled in 43 s.
+
 ## Lost servers in a recovery
 
 `recover` asks each server that is named as lost once with full patience. One that is silent is still sent every fence, but gets 200 ms to answer. With three paused servers the command took 84 s, where it had not ended in 110. With three killed ones it took 67 s, which includes rule F9's minute.
@@ -51,9 +78,9 @@ The wait is 2 s for each dead source in each of two rounds, and thousands of chu
 
 ## Next steps
 
-1. Run the rows `away` and `wipe` at full size on an idle machine.
-2. Replay a whole range as one job with `Rules::replay_all`, which hashes once. `hold` needs each block's state, so a range would have to become final as one.
-3. Let a source have several reads under way for a refill of small chunks (`chunks/src/supply.rs`).
+1. Replay while the content is still being copied, so that no backlog builds up meanwhile.
+2. Seal a block's trees on several threads.
+3. Ask for a refill's small chunks, and send them, many to a message.
 4. A member forgets that a replay left content out once it has checkpointed and restarted. It could then take a new key before its check, though it would not count.
 5. Keep fewer final blocks in memory, since the disk has them. They may take 192 MiB of a server's 1 GiB.
 6. Replay or copy by which is quicker. A member that is 50 minutes behind a busy ring of few files now replays.

@@ -21,8 +21,16 @@ Whoever has the file can still make any enrolled user an owner, with no consent 
 
 ### Keys of earlier releases
 
-They have an owner's grant, and only the keyring says what they are. A ring could decode each keyring at the upgrade. But that work is not bounded, later rings lack the entries from before ruleset 2, and a split project's rings would differ while they upgrade one by one.
-So an owner's first review lowers the grant. Until then such a key is what it was ([OP38b](bugs/OP38b.md)).
+They have an owner's grant, and only the keyring says what they are. At first only an owner's review lowered the grant, so a project that no owner touched kept such a key for good ([OP38b](bugs/OP38b.md)). Now the ring does too.
+
+| why we thought that it could not | the answer |
+|---|---|
+| Decoding every keyring at the upgrade is not bounded. | It is a chore, of 128 entries or 1,024 projects a second. It walks back only to the last change of key, which lists every holder. |
+| Later rings lack the entries from before ruleset 2. | Only the first ring reads them, and puts the keys in the project's log. |
+| A split project's rings would differ while they upgrade. | A later ring takes that entry only under ruleset 3. Until then it is behind, and does not differ. |
+| The ring would need the keyring's rules. | It needs only the old entries' layout, which can never change. It checks no signature, since whoever could append was an owner. |
+
+The review still lowers a key that the chore has yet to reach.
 
 **A wrong first draft** lowered it as `share` would. If another owner had removed the key since the review's read, that would have given it the new project key. The change now goes with an empty entry, whose position makes it conditional.
 

@@ -29,6 +29,16 @@ A request is proposed at once as ever, so a first project waits no longer. `keel
 
 The price, in a ring with no project only: a leader that sends heartbeats and no blocks is replaced up to 3 s later, a member whose votes do not count is reported after 20 s in place of 5, and a follower's evidence of an old disk may be 3 s older.
 
+## Each group in its turn
+
+Empty blocks fall on the clock's multiples of their interval, to share syncs and packets. With projects in one group, about 500 rings were unused, and all made their blocks in the same instant.
+On one machine that stalled every save for over 100 ms, every 4 s. Groups share nothing but the machine, so each now has its own tenth of a second. A turn for each ring or leader would have lost the sharing, and was not built.
+
+| 1,000 processes on a quiet day, for 9 s; three runs each, in turn, on an idle machine | p99 excess, ms | servers' cores |
+|---|---|---|
+| in one instant | 141, 129, 117 | 10.0, 8.1, 9.2 |
+| in turns, with [the same day's other changes](a-flat-profile.md) | 8.2, 8.5, 33.5 | 9.0, 9.1, 9.1 |
+
 ## Filling one group first
 
 It saves a quarter of the cores at light load, and we did not make it the default. It is on the branch `fill-first`.

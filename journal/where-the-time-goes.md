@@ -141,5 +141,5 @@ Plain reads may have become slower. In the runs of the peak that answered all re
 
 ### Next
 
-Run the peak with L14 off, and trace the rate in a run with slow leaders. Give the users more cores, so that a noisy host cannot fail a run through them.
+On one machine, [L14 moves little load](leaving-a-leader.md#did-sending-readers-away-spread-a-collapse), and [the refusals are traced](two-slow-leaders.md#refused-saves). Neither has run on these machines again. Give the users more cores, so that a noisy host cannot fail a run through them.
 One ring beside etcd and 32 primaries were not run, for lack of time. Nor were 1,000 servers, since one machine had shown a worse p99 with 1,000 processes.

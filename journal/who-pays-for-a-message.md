@@ -188,3 +188,5 @@ Strangers together get 200 ms of processor time a second, and so do the first ch
 connection that sends something invalid, or a server that does so over 100 times a second, gets 10 ms a second until it
 has behaved for 10 s. No message is charged more than 100 ms for its handling, so a pause of the server leaves no debt. A known user has no limit on reading or changing files, and all users of one sponsor, like the sponsor, may send each server 100 kB a second of
 other requests, such as changes of rights.
+
+Threads, sockets, memory, connections and a leader's queue are shared among sponsors first, and then among each sponsor's users. Servers go before clients (`machine/src/inbound/`, `net/src/accept/`).

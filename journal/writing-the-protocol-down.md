@@ -119,3 +119,74 @@ It looks for a save past the limit, for room that is lost or made, and for a rin
 [spec/epochs.py](../spec/epochs.py) checks E6 to E8 against a thief who has one ring's keys, with ten weakenings.
 
 [spec/rotation.py](../spec/rotation.py) checks O4, and [spec/reconciliation.py](../spec/reconciliation.py) checks W16 and W17 with two projects and two recoveries from any earlier states. It passes over no ring.
+
+## Reasons that are not about safety
+
+The protocol's page states these rules. They serve progress or cost, for these reasons.
+
+**H1.** The two limits on heights bound what waits for votes. Safety does not need them. From 1,024 heights past the last certificate an honest leader proposes only one block in its view.
+
+**X13.** A leader that withholds the empty blocks only delays the upkeep, and one that floods them is bounded by H3.
+
+**P2.** Without it, a leader could put f honest members on a fork, and lose their votes until the view ends.
+
+**C3.** A lost vote needs no repair, since a later certificate covers it.
+
+**V1.** f liars alone cannot depose a leader or choose the next, and a member that is cut off does not run ahead.
+
+**E2.** Without it, a handover that was prepared and not certified could be neither extended nor replaced.
+
+**M4.** That is how a member learns that it was replaced while it was cut off.
+
+**W9.** Each owner adds a bounded backlog to the log, which a later ring applies one entry at a time.
+
+**W13.** Neither a split nor a recount has to wait for shedding.
+
+**V4.** A liar cannot hand an honest leader a base that it is unable to extend.
+
+**R1.** The exception for view 0 lets a new ring start. A recovery that makes a log sound is the operator's way out of the wait.
+
+**R3.** The doubling wait keeps a liar from forcing epochs at will.
+
+**Q7.** A listing at a time reads all the deleted names because it knows no serial number.
+
+**E7.** With the anchor, a decision's size does not depend on the catalog's age.
+
+**W19, W20.** Deleting a file, or dropping a version, needs no room.
+
+**O2.** If a new key changed the seating, a liar could void every order for its own replacement. A recovery has no expiry, since everyone must be able to verify it for ever.
+
+## How the code paces some rules
+
+No argument of safety uses these details.
+
+**H4.** A chain of any length is fetched in memory that is bounded for the whole server, and the peer that has sent the most loses its blocks first. What a member executes for one leader before any quorum has voted for it is bounded too, except that each view may have 1 MiB.
+
+**X3.** With under a quarter of the reserve left, it pools and proposes no request, and executes no block, that adds a name, and so falls behind until it
+copies the state. Writes count from when they are decided, and a block counts twice, for the log and the pack. A follower then executes only the catalog's blocks. A copy of a state waits while less than half the reserve is left, or a thirty-second of it on a member.
+
+**X5.** A follower likewise executes no push, but for the catalog's, that would leave more than one and a half checkpoints in memory. A checkpoint waits for nothing but the disk.
+
+**X6.** A member guarantees no request (L2) while the one that it names waits in its pool without a guarantee.
+
+**X13.** If the first block of a second leaves some expiry, chore or shedding undone, the state notes a *backlog*. An empty block that comes 20 ms or more after its parent then does a whole second's share, and a leader proposes one after each such pause.
+
+**S8.** It samples its updates' projects and first characters. If no boundary gives each half a sixth of the sample, it goes by its files.
+
+**W12.** A hold is granted whole or not at all, so
+two writers never wait for each other's. A save's last five attempts are each made under a hold, so others cannot take the room that it has brought, and one recount does not end it.
+Of one client's saves in a project, one collects credit at a time. The others wait for that for up to 10 s.
+
+**H6.** So a short fault of a shared time source is never certified. The member believes the jump as soon as none of its rings has a certified header within 10 s of the old time.
+
+**S7.** The store copies the parent's nodes again. A start replays the dropped ring's records first, and then follows the recovery and the new split together.
+
+**X2.** Since a split or a handover can void receipts, a client gathers new ones once f+1 members reject its request.
+
+**R4.** A secondary stores its states when it is stopped, so that they are not below its readers' floors when it starts.
+
+**R6.** A damaged member that is offered no state reads its own again, and retries the logged blocks that a start could not replay.
+
+**Q10.** A member may delay a keeper's saves by 500 ms while nobody reads there, and no other kind of update.
+
+**L3.** Late blocks get larger and fewer because a processor pays mostly by the block.

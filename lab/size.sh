@@ -2,7 +2,7 @@
 # Tries Keel with very many files, prints each figure beside its target, and exits with 1 on a miss, or 2 if it cannot tell.
 #
 #   size.sh FILES [ROW...]    rows: built restart away wipe drain waits listing unchanged bulk split projects secondary, which are the
-#                             default, and calibration
+#                             default, and calibration and unstreamed
 #
 # Each row gets a new cluster, with the files that its target names or with FILES, whichever is less. details.md has more.
 # It needs root, cgroup v1, XFS, GNU time, curl and strace, and keel and keel-lab on PATH.
@@ -69,6 +69,7 @@ calm() {
     carried=$(field per_s load.txt)
 }
 saves() { echo saved | keel cp - keel://p/probe --timeout 5 > /dev/null 2>&1; }
+peak() { awk '/^VmHWM/ { printf "%d MiB", $2 / 1024 }' "/proc/${pid[$1]}/status"; }
 copies() { grep -c "ring=$ring event=\"copied_state\"" "$1.log"; }
 
 row_built() {
@@ -104,7 +105,7 @@ row_away() {
     start g-1
     await votes g-1
     calm
-    report "votes after 60 s away" "$(in_words "$took"), at $carried saves a second" "60 s, at 5000" "$took <= 60 && $carried >= 4750"
+    report "votes after 60 s away" "$(in_words "$took"), in $(peak g-1), at $carried saves a second" "60 s, at 5000" "$took <= 60 && $carried >= 4750"
 }
 
 row_wipe() {
@@ -117,7 +118,7 @@ row_wipe() {
     start g-1
     await votes g-1
     calm
-    report "an empty disk" "$(copies g-1) copies, votes $(in_words "$took"), at $carried saves a second" "one copy, at 5000" \
+    report "an empty disk" "$(copies g-1) copies, votes $(in_words "$took"), in $(peak g-1), at $carried saves a second" "one copy, at 5000" \
         "$took > 0 && $(copies g-1) == 1 && $carried >= 4750"
 }
 
@@ -193,6 +194,14 @@ row_listing() {
     report sync "$how" "300 MB" "$took > 0 && $megabytes <= 300"
 }
 
+# Known issue SZ1a.
+row_unstreamed() {
+    size 1000000
+    aged 4
+    timed keel sync --dry-run keel://p/t local
+    report "sync --dry-run" "$how" "300 MB" "$took > 0 && $megabytes <= 300"
+}
+
 row_unchanged() {
     local stats=never
     size 1000000
@@ -233,14 +242,15 @@ row_split() {
     report "a split settles" "$(in_words "$took"), with a wrong count of $miscount files" "60 s, and none" "$took <= 60 && $miscount == 0"
 }
 
-# One project is made for each 500 files.
+# One project is made for each 500 files, by ten users. One profile that makes thousands gets slow.
 row_projects() {
-    local kilobytes=never
+    local kilobytes=never nth
     size 5000000
     found 4
     start "${members[@]}"
-    enrol other
-    seq $((files / 500)) | KEEL_HOME=$PWD/other timeout "$limit" xargs -P 16 -I @ keel project create other-@ > /dev/null 2>&1 &&
+    for nth in {0..9}; do enrol "other$nth"; done
+    # shellcheck disable=SC2016
+    seq $((files / 500)) | timeout "$limit" xargs -P 64 -n 1 sh -c 'KEEL_HOME=$PWD/other$(($0 % 10)) keel project create "other-$0"' > /dev/null 2>&1 &&
         timed strace -f -z -e trace=recvfrom,recvmsg -o received.txt keel ls &&
         kilobytes=$(awk '/ = [0-9]+$/ { bytes += $NF } END { printf "%d", bytes / 1000 }' received.txt)
     report "keel ls among $((files / 500)) projects" "${kilobytes/never/no end within $limit s, so no} kB" "200 kB" \

@@ -281,8 +281,8 @@ def confirmed(proof: SimpleNamespace, file: tuple[int, bytes], variant: str) -> 
     return attested
 
 
-def get_from(answer: SimpleNamespace, file: tuple[int, bytes], name: bytes, key: bytes) -> bytes | None:
-    """Step 5. A value in the section of this name, in the ring that holds the file."""
+def get_from(answer: SimpleNamespace, file: tuple[int, bytes], name: bytes, key: bytes | None) -> bytes | None:
+    """Step 5. A value in the section of this name, in the ring that holds the file. With no key, the section's hash."""
     header = answer.certificate.header
     start, end = bounds(header.range)
     require(start <= file < end, "the key is outside the ring's range")
@@ -301,7 +301,16 @@ def get_from(answer: SimpleNamespace, file: tuple[int, bytes], name: bytes, key:
         return find([value for index, (least, value) in enumerate(entries) if index == 0 or least <= key][-1], key)
 
     section = find(header.root, name)
-    return section and find(section, key)
+    return section if key is None else section and find(section, key)
+
+
+def copy_of(answer: SimpleNamespace, path: bytes) -> bytes | None:
+    """Step 5. The catalog's copy of a record, if it has one."""
+    layout = b"\3" + bytes(16) + b"\1\0"
+    if not path.startswith((b"layout/", b"projects/")) or not get_from(answer, (0, path), layout, None):
+        return None
+    own = b"\x80" + H("keel/open-record/1", little(len(path), 4) + path)
+    return get_from(answer, (0, path), layout if path.startswith(b"layout/") else own, path)
 
 
 def look_up(answer, project, path, number=None):
@@ -312,7 +321,8 @@ def look_up(answer, project, path, number=None):
         require(found, "the state has no such version")
         return Reader(found).read("Version")
 
-    latest = version(path, FILES, DELETED)
+    copy = copy_of(answer, path) if project == 0 else None
+    latest = Reader(copy).read("Version") if copy else version(path, FILES, DELETED)
     if number in (None, latest.number):
         return latest
     count = number % 10**9
@@ -390,7 +400,10 @@ def check_what_changes(present: SimpleNamespace, first: SimpleNamespace, order: 
 
     seating, appointment, anchor = present.recovered_from or present.seated, present.appointment, anchor_of(present)
     has_its_seats = seats(first.members) == seats(present.members) and (first.recovered_from or first.seated) == seating
-    if order:
+    if order and order.rotations and [*order.rotations, order.order][1].appointment is None:
+        check_repetition(present, order)
+        appointment = order_digest(order.order)
+    elif order:
         command = check_proven_order(present, order)
         if command.variant == "ChangeMembers":
             change, staying = command.member_change, {it.server: it for it in present.members}
@@ -476,6 +489,18 @@ def check_rotations(present, administrators, rotations):
         administrators = published.record.administrators
         check_order(present, administrators, rotation)
     return administrators
+
+
+def check_repetition(present: SimpleNamespace, proven_order: SimpleNamespace) -> None:
+    """Step 6. A ring that has kept a lost change of administrators goes on to its repetition."""
+    lost, *rotations = *proven_order.rotations, proven_order.order
+    is_ours = H("keel/founding/1", proven_order.founding_summary.raw) == present.cluster and not proven_order.decision
+    require(is_ours and present.ruleset >= 3 and present.appointment == order_digest(lost), "it is not the ring's change")
+    require(present.appointment not in map(order_digest, rotations), "the change is not lost")
+    check_rotations(present, proven_order.founding_summary.administrators, rotations)
+    ours = first_published(lost, "Administrators").record.administrators
+    later = [first_published(it, "Administrators").record.administrators for it in rotations if it.planned > lost.planned]
+    require(any(set(it.keys) <= set(ours.keys) and it.threshold >= ours.threshold for it in later), "it is no repetition")
 
 
 def check_proven_order(present, proven_order):

@@ -1,4 +1,4 @@
-//! Tells the program which commit it is built from, for `keel --version`.
+//! Tells the program which commit it is built from, for `keel --version`, and aligns its code.
 
 use std::env;
 use std::process::Command;
@@ -14,6 +14,10 @@ fn main() {
         println!("cargo::rustc-env=KEEL_COMMIT=unknown");
         println!("cargo::rerun-if-changed=build.rs");
         return;
+    }
+    // A server maps its code in huge pages, which must be aligned alike in the file and in memory.
+    if env::var("CARGO_CFG_TARGET_OS").as_deref() == Ok("linux") {
+        println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size=2097152");
     }
     // An unpacked archive has no commit of its own, even if it lies inside another repository.
     let commit = git("log -1 --format=%h --abbrev=8 HEAD")

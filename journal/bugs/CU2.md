@@ -1,6 +1,6 @@
 # CU2: a replay brought erased bytes to a member that never had them
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -12,14 +12,22 @@ A sender attached any chunk that it kept, and keeps an erased one until its next
 
 ## Fix
 
-Kept blocks have their outcomes, so a sender can ask its state whether each save's version was erased, and leave that content out. That costs it a lookup in the map for each save.
-The check since the mark gives way to a full pass if it lacks an erased version's content. It cannot just pass over that, which may have been moved to another name first.
+**Content is sent or fetched for a block only if the present state has not erased it.** One function of the state says so, `may_have_erased`, and three places ask it.
 
-## What is left
+- A sender asks for every final block, however it is fetched. Blocks in memory now keep their outcomes for that. The receiver takes any block that leads to a certificate without its content, and then checks its content, as it did for old blocks.
+- The backfill asks before it fetches a large save of which it has no root. The chunks part is told of no block during a replay, so a member that was only paused goes the way of one that restarted.
+- The check since the mark gives way to a full pass if it lacks such content. Only a pass can tell whether another version needs it.
 
-A block of the last 30 s goes whole. A member that was only paused, and not restarted, fetches each large save as it replays it, before it learns of the erasure. Content that was moved, and erased under its new name, is still sent.
+A move keeps no record of where a version went. So a version counts as perhaps erased if it is gone, its project has moved something since, and has ever erased anything. A wrong guess costs the member a full pass, and no answer.
+The first fix knew only saves of over 30 s ago, and not S3's. It also cost a cold lookup for each save. Now a project that has never erased anything costs none.
+
+**Not chosen:** to note each erased content's hash in the state. That is exact, but lets anyone who guesses the bytes confirm the guess for good.
+
+## What it does not cover
+
+Bytes that left their sender before the erasure was final there still arrive ([MO4](MO4.md)): a proposal in a paused member's socket, or a copy of a state from before it. That member then collects them as every other does.
 On every member, a small chunk that is collected stays in its pack until that is rewritten.
 
 ## Tests
 
-`a_replay_brings_no_erased_bytes_though_the_peers_have_yet_to_collect_them` in the simulator. `a_member_that_returns_just_after_an_erasure_is_sent_no_erased_bytes` is expected to fail. The other cases that are left have no test.
+The four tests of erased bytes in `sim/tests/seats/long_absences.rs`: a member that was killed or cut off, for 1 to 80 s, with small and large files, and with a move.

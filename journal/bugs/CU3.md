@@ -15,6 +15,9 @@ A version whose index is lost cannot be walked, so nothing says which chunks are
 It was, for two hours: the sweep took the chunks of dropped versions by name. That deleted chunks of a live version ([UP5](UP5.md)), and no rule can tell the two apart without the index.
 Erasing the lost version lets the sweep go on. See [lost bytes](../lost-bytes.md).
 
+A second model read this and found no sound rule either. It tried two more. One takes only chunks that were first stored after the lost version was saved. But a member that lacked one of that version's chunks may have got it later through the erased one, and that may be the last copy.
+The other goes by size, since a lost version's chunks are large. But its last chunk can have any size, and be a whole small file. Either would trade a late erasure, which the owner can end, for a loss.
+
 ## Tests
 
 `audit/bugs/CU3.sh` is expected to fail. It waits 70 s, as it did before the fix.

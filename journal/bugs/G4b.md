@@ -2,6 +2,8 @@
 
 **State:** open
 
+With [rooms](../a-room-for-each-sender.md), its script passed in one run: all was answered from the overload's end on. A release build nearly carries that load, though, and a crowd that keeps every save still waits long after a heavier one.
+
 ## How it showed
 
 The load of [G4](G4.md) was tripled for two minutes, on a crowded machine. Goodput fell to about 650 saves a second, from the 1,150 that were carried, and about ten leaders were replaced.

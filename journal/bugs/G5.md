@@ -45,7 +45,7 @@ See G4. With no pause, the script's saves waited 0.10 s at the median, and 99% o
 Reads now give way to saves wherever they are served. After the pause, 1.5% of ten seconds' reads failed, and reads were slow for 20 s. On a machine whose disk stalled, with no pause, the slowest 1% of reads took up to 2.7 s.
 A queue on a site's link to the other sites now slows its secondaries' small pulls too, to no less than 10 Mbit/s.
 
-Pulls for large files, and fetched blocks, are still not paced. [G5a](G5a.md) and [G5b](G5b.md) are open.
+Pulls for large files, and fetched blocks, are still not paced. See [G5a](G5a.md) and [G5b](G5b.md).
 
 ## Tests
 

@@ -40,3 +40,7 @@ These two, in `sim/tests/trials.rs`, are expected to fail, and always do. With t
 - `reads_behind_narrow_links_recover_from_a_pause_within_a_minute` shows reads that stay slow.
 
 `audit/bugs/G5b.py` looks for reads that fail, and finds them only now and then.
+
+## Two runs that passed
+
+With [a room for each sender](../a-room-for-each-sender.md), the script passed twice, on cores of its own. The bug had shown on a crowded machine, and no cure was traced, so it stays open.

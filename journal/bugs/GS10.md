@@ -1,6 +1,8 @@
-# GS10: a link's holder can read the catalog
+# GS10: a link's holder could read the catalog
 
-**State:** open. A model found it.
+**State:** fixed. A model found it.
 
-Anyone may read the catalog, since a client must find rings, projects and keys before it has any right, and administrators need not be enrolled. Until links, only invited people had the servers' addresses.
-The cure is to treat a key that is not enrolled as a guest of the catalog (rule Q12), with a list of the records that it may ask for, and to give administrators' keys the right. That changes how every first command starts, so it was not begun in the round's last session.
+Anyone could read the catalog, since a client must find rings, projects and keys before it has any right. Until links, only invited people had the servers' addresses.
+Rule Q13 ends that. [The catalog's guests](../the-catalogs-guests.md) has the design, and the three other places where the same names were.
+
+Its test is `grants::q13_a_key_that_is_not_enrolled_lists_nobody_and_no_proof_shows_her_a_name`. The planted bugs are named `q13-`.

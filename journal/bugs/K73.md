@@ -1,6 +1,6 @@
 # K73: memory grows under a steady load, and takes a small secondary past its limit
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -72,9 +72,28 @@ A server under 256 MiB uses a slower allocator, and a small secondary caches few
 
 ## Tests
 
-`small_secondaries_keep_to_their_memory_through_170_000_saves` in `lab/tests/processes/memory.rs` has the load of the script that showed the bug. `lab/soak.py` runs for hours.
+`small_secondaries_keep_to_their_memory_through_170_000_saves` in `lab/tests/processes/memory.rs` has the load of the script that showed the bug. `lab/soak.py` runs for hours. `audit/promise-check/crowded.py` judges primaries.
 
-## Still open
+## Busy primaries
 
-With that load on free cores, 4,600 saves a second, primaries of 128 MiB reached 148 to 153 MiB in 20 s, and were still rising. The secondaries stayed under 80 MiB. The cause was not traced.
-We suspect the nodes that wait for a checkpoint, of which rule X5 allows four checkpoints' worth. `audit/bugs/K73.py` is expected to fail.
+With that load, primaries of 128 MiB still reached 148 to 153 MiB, and 182 in `crowded.py`. We had suspected the nodes that wait for a checkpoint. They were not the cause.
+These are the live blocks of one primary in each load, in MiB, by jemalloc's sampler:
+
+| | that load | the fill of `crowded.py` | its share |
+|---|---|---|---|
+| decoded blocks | 25 | 34 | 13 |
+| the map's nodes, cached or waiting | 26 | 13 | |
+| the verifier's cache, as allocated | 8 | 7 | none |
+
+The reads part counted a recent block by its encoding, and allowed for twice that in memory. A small save takes four times: an entry is large, and one label gets a tree's node with room for eleven.
+Consensus had its own, better estimate. Both now use `Block::memory_bytes`. The verifier's cache follows the budget, and a small server unmaps the code that it ran only to start.
+
+| the largest primary, in MiB; the bar is 141 | before | after |
+|---|---|---|
+| that load | 146, optimised | 133, in a development build |
+| the fill of `crowded.py` alone | 157 | 115 |
+| `crowded.py overload`, seed 1 | 182 on record | 123 |
+
+Each is one run, on a crowded machine. The margin of the first is thin. One more run of it had about two cores: its primaries took 102 MiB, and 9,310 reads of its audit timed out. We did not run the old build so starved.
+
+**Cost.** A server keeps about half as many recent blocks for its children, and a primary a quarter as many where its share is the bound.

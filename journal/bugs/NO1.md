@@ -30,6 +30,17 @@ That leaves three ways out, and each gives up a promise:
 
 A follower or a user who has heard of the recovery ends the bug, and so does any link to the new ring. The saves are then set aside, and their authors are told.
 
+## A second reader
+
+A second model read the argument, and agrees. It looked for a fourth way, within the one exception that P34 was allowed to gain: a joint stop of a minute, which secondaries must still end with no operator.
+
+- **Something that `recover` leaves behind** cannot reach servers that are off, and a clock tells both stories alike.
+- **A lease that is issued before time 0** is the same in both. If it has lapsed by T, the power cut waits. If not, `recover` must outwait it, and T may be later still.
+- **Counting e, f and g's sites** helps only if the returners knew of them at time 0. A cluster of four sites has none.
+- **A client that asks the outside first** cannot save after the power cut either.
+
+So the row stays.
+
 ## Tests
 
 `audit/bugs/NO1.sh`, which is expected to fail.

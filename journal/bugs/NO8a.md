@@ -10,6 +10,8 @@ A member sees the same in two histories. In one, a file is deleted and expires, 
 
 None. The delete would have to say where the file went, which a user's own `cp` and `rm` never do. Or no server could free anything while any ring of the cluster lacks a file, and one lying member could then fill every disk.
 
+A second model agrees. The two histories differ only in a ring that this member does not see, and in a private project not even the hashes of the copy match.
+
 ## Tests
 
 `a_version_stays_if_the_next_was_moved_to_a_ring_on_other_servers` in `sim/tests/seats/fallbacks.rs`, which is expected to fail.

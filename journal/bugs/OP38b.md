@@ -1,23 +1,9 @@
-# OP38b: an earlier release's recovery key is an owner until an owner's first command
+# OP38b: an earlier release's recovery key was an owner until an owner's first command
 
-**State:** open
+**State:** fixed
 
-## How it showed
+The author of rule W25 noted it as a limit: only the keyring tells such a key from an owner, and a ring did not read the keyring.
 
-The author of rule W25 noted it as a limit.
+A second model read the reasons, and found that each has an answer. The upgrade now lowers the key, as [the journal](../rights-that-end.md#keys-of-earlier-releases) explains. Until that chore reaches a project, which takes seconds, the key is what it was before the upgrade.
 
-## Cause
-
-Only the keyring tells such a key from an owner, and a ring does not read the keyring.
-
-## Fix
-
-None. [The journal](../rights-that-end.md#keys-of-earlier-releases) says why the upgrade does not lower it.
-
-## Cost
-
-Until then, and while the project is unconfirmed, [OP38a](OP38a.md) and [NR1](NR1.md) hold for that key.
-
-## Tests
-
-`a_recovery_key_of_an_earlier_release_is_no_owner_before_an_owners_first_command`, in `client/tests/core/private_projects.rs`, is expected to fail.
+The tests are `w25_the_upgrade_lowers_earlier_recovery_keys_in_each_ring_and_no_owner` and `a_recovery_key_of_an_earlier_release_is_no_owner_before_an_owners_first_command`.

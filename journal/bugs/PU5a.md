@@ -29,8 +29,20 @@ We had thought that s3fs never lists one level at a time. It does, for a pattern
 
 So no answer that shows only true names ends it: `find` and `rm --recursive` send the same request, and one needs the files behind the link while the other must not touch them.
 
-**One cure is untried.** List the link *and* the names behind it, fail their reads as today, and take their deletes for those of absent keys. The pattern would then end in an error.
-It needs a bound on loops, and pages that go on inside a link. `rclone move` would count files that it has not moved.
+## The last cure is not sound
+
+It was to list the link *and* the names behind it, fail their reads as today, and take their deletes for those of absent keys. A second reader weighed it, and did not build it.
+
+The first call above lists `set/b/` itself, so that listing must then succeed. Today its 409 is all that stops a tool from working behind a link, and the gateway cannot tell the two apart.
+
+| with the cure | why it is worse |
+|---|---|
+| Deletes behind the link succeed | `aws s3 rm --recursive s3://demo/d/set/b/` says that it deleted each file, and all are still there and still listed. With versioning each leaves a marker that counts against the quota. |
+| Those deletes fail instead | `rm --recursive` of any Python environment fails, unless the link's own delete happens to come first. |
+| Writes behind the link succeed | `rclone move d/store d/set/b` now gets past its listing. It saves each file under the link's name and deletes the real one, so that every reader who follows the link finds nothing. |
+| A link to a folder above it, or many links to one folder | The listing has no end, or grows exponentially. Where a bound cuts it, names are left out in silence again. |
+
+So it trades a missing match for a false delete. No rule of the gateway ends this bug. Python's `keel://` and a mount see the pattern or follow the link.
 
 ## Test
 

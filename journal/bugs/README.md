@@ -17,15 +17,17 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 | F or N, and a letter | new fixes and new rules |
 | PU, LS, RC, SC | other systems' reports, the study of losses, a checked record, and large states |
 | DV, GU, CU, SE, LR | devices and grants, guards, catching up, secondaries, and the rate |
+| LG, GV, LH, OU, MO, CK | later tries at leases, guests, links and copying one moment, and later storms |
 | WN, JA | the manual's warnings, and what this journal admitted |
 
 ## Open
 
+- [CK1](CK1.md): beside a lying leader, `upgrade finish` fails after 90 s on an announcement
+- [CK2](CK2.md): after full disks and beside a liar, four rings save nothing for at least 5.5 s
 - [CL12c](CL12c.md): a confirmation by an owner who missed the lost entries forks the keyring
 - [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
 - [CL60](CL60.md): a sync from Keel conflicts with itself when it replaces hard links of one file
 - [CO42](CO42.md): `ok-to-stop` counts a member whose every second sync is slow
-- [CU2](CU2.md): a replay brought erased bytes to a member that never had them
 - [CU3](CU3.md): one lost file keeps a project's erased versions
 - [FC12](FC12.md): an upload makes another program's `open` fail
 - [FE2a](FE2a.md): after a rename elsewhere in the mount, a new folder's rename needs twice its size in quota
@@ -36,8 +38,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [G4b](G4b.md): an overload of minutes takes about a minute to clear
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
 - [GS9](GS9.md): one changed log stops an instrument after a quiet day
-- [GS10](GS10.md): a link's holder can read the catalog
-- [GS11](GS11.md): an adder sets the mode of another's folder
+- [GU9](GU9.md): `sed -i` fails where a split cuts its folder
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
 - [K26](K26.md): a member that copies slowly collects nothing
@@ -49,7 +50,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K44](K44.md): a follower is slow to find a ring that has moved wholly
 - [K45](K45.md): a server that is always just in time slows a copy or a transfer
 - [K70](K70.md): a save waits for over 16 s under power cuts on starved processors
-- [K73](K73.md): memory grows under a steady load, and takes a small secondary past its limit
 - [K76](K76.md): a test of S3 times out on a starved machine
 - [K112](K112.md): planted bugs survive their tests
 - [KC2c](KC2c.md): a member that is behind and has almost no space frees none, whatever is deleted
@@ -58,23 +58,23 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [KH21](KH21.md): a retried `DeleteBucket` removed a project that had been made since
 - [KR63](KR63.md): a server kept its copy of a ring that it had left
 - [KR86](KR86.md): deleted names fill a quota
-- [LK9](LK9.md): a guest's move between rings leaves a symbolic link behind
+- [LH3a](LH3a.md): the proof of a project's totals names an appointed owner
+- [LH3b](LH3b.md): a ring's watermarks name a removal that the catalog lost
+- [LH4a](LH4a.md): a drop box's outcome tells that a name had been deleted
 - [LK12](LK12.md): refused uploads spend a drop box's allowance
+- [MO4](MO4.md): a paused member stores bytes that were erased before it woke
 - [NC4](NC4.md): in Python, a `close` during an exception saves only at the end of the file's block
 - [ND4](ND4.md): a file that the quota refused stays refused after it is made small
 - [NO1](NO1.md): sites that were given up confirm saves again, on their own secondaries' word
 - [NO8a](NO8a.md): a file that was moved to other servers gets no fallback
 - [NR8](NR8.md): at a site that is cut off, someone else's project makes a member's list fail
-- [OP38b](OP38b.md): an earlier release's recovery key is an owner until an owner's first command
 - [OP38c](OP38c.md): Python is not told that its save has removed the last recovery key
-- [OP53a](OP53a.md): a ring that kept a lost `rotate` takes no order under its repetition
 - [OP61](OP61.md): a `rotate` leaves a server that was added in an outage unable to start
+- [OU1](OU1.md): a guest's file is a symbolic link in an owner's s3fs-fuse mount
+- [OU2](OU2.md): an adder who may also read cannot sync a closed database
+- [OU3](OU3.md): a guest who has lost the right to write still replaces an owner's file
 - [PU5a](PU5a.md): an S3 tool's own pattern passes over a link to a folder
-- [PU10](PU10.md): DuckDB cannot write partitions to a new `keel://` folder
-- [PU13](PU13.md): tools stop in a mount for want of a named pipe or a hard link
-- [PU16](PU16.md): abandoned S3 uploads fill a quota, and are shown as files
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
-- [ZZ2](ZZ2.md): a passed holder's mapped page takes the next holder's file
 
 ## Fixed, no bug, or a limit
 
@@ -247,6 +247,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO40](CO40.md): a survivor that stopped while it set versions aside never finished
 - [CO41](CO41.md): a member that had copied a state freed nothing for an hour
 - [CU1](CU1.md): a member counted though a file of its map was gone
+- [CU2](CU2.md): a replay brought erased bytes to a member that never had them
 - [DV1](DV1.md): `unshare` in a private project left the person's other device
 - [DV2](DV2.md): whoever may only add could not copy a database
 - [DV3](DV3.md): whoever may only add could hide another's folder
@@ -480,8 +481,10 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [GS2](GS2.md): a copy that saved nothing used up a drop box
 - [GS3](GS3.md): a revoked owner went on reading through her link
 - [GS5](GS5.md): a drop box's limit did not bound the disks
-- [GS7](GS7.md): a guest was denied her folder's past, and a link sees old deletes
+- [GS7](GS7.md): a guest was denied her folder's past, and a link saw old deletes
 - [GS8](GS8.md): an adder's second sync overwrote a conflict
+- [GS10](GS10.md): a link's holder could read the catalog
+- [GS11](GS11.md): an adder set the mode of another's folder
 - [GS12](GS12.md): `link rm` did nothing while one ring was down
 - [GU1](GU1.md): someone who may add to a nested folder was denied past a split
 - [GU2](GU2.md): copying a folder that held one S3 pair made new, unrelated pairs
@@ -491,6 +494,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [GU6](GU6.md): two sites both rename one folder, and both succeed
 - [GU7](GU7.md): two rivals for a name that a split cuts were both refused
 - [GU8](GU8.md): a mount ran a file that its owner may not run
+- [GV1](GV1.md): an adder's database came back beside its old log
+- [GV2](GV2.md): after a recovery, an adder's sync never saved its lost files again
+- [GV3](GV3.md): after a kill, an adder's sync left the wrong bytes in Keel
 - [GW1](GW1.md): an S3 copy put a private project's file in a plain project
 - [GW2](GW2.md): a large file could not be copied back from a snapshot through S3
 - [GW3](GW3.md): `rclone copy --s3-version-at` delivered bytes that were saved after that time
@@ -522,6 +528,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [JA8](JA8.md): a watch deleted a moved file that it could not save
 - [JA9](JA9.md): with no quorum, `--newest` gave an old state's denial without its age
 - [JA10](JA10.md): after a recovery, `--newest` told a user of lost saves that she was never shown
+- [JA11](JA11.md): the first saves of an overload on narrow links waited for many seconds
 - [K4](K4.md): a server forgot its votes in a ring that its `founding.keel` did not list
 - [K11](K11.md): a leader that ordered only junk, or only the test request, passed for saving
 - [K13](K13.md): old versions expired for good if most of a ring's clocks jumped ahead
@@ -569,6 +576,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
 - [K68](K68.md): two large runs ended with saved versions not read back
 - [K72](K72.md): a leader that is slow on purpose can cost more than its bar
+- [K73](K73.md): memory grows under a steady load, and takes a small secondary past its limit
 - [K73a](K73a.md): an index kept its first size when `memory_bytes` was lowered
 - [K73b](K73b.md): an index could stop flushing for good, and grow in memory
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
@@ -758,15 +766,38 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [LB5](LB5.md): an interrupted copy held its room for a day
 - [LB6](LB6.md): a lock wrote an old mapped page over another site's save
 - [LB7](LB7.md): a lock file's removal overtook a folder that was made under it
+- [LG1](LG1.md): a passed holder took the file by writing to its name
+- [LG2](LG2.md): a lock passed on while its holder's files waited behind a refused one
+- [LG3](LG3.md): another site's `touch` sent a holder's writes to a conflict's copy
+- [LG4](LG4.md): `keel mv -r` moved most of a locked folder
+- [LG5](LG5.md): Python's `mv` took a locked file between rings
+- [LG6](LG6.md): a rename left its lock behind
+- [LG7](LG7.md): a shared lock was given just after another site's exclusive one
+- [LG8](LG8.md): SQLite gave "disk I/O error" in contended transactions
+- [LG9](LG9.md): a folder's rename reported files as not moved, though they were
+- [LH1](LH1.md): a link's page ended at a name that was deleted before it
+- [LH2](LH2.md): after wrong clocks, a link read versions from before it
+- [LH3](LH3.md): the proof of a guest's own right named other members
+- [LH4](LH4.md): a drop box's receipt told that a name had been deleted
 - [LK1](LK1.md): an ended link worked again when its maker was an owner again
 - [LK2](LK2.md): the manual's `curl` lines failed with a printed link
 - [LK4](LK4.md): the site told a drop box's holder the first ring's room
 - [LK8](LK8.md): four slow uploads stopped a drop box for its other holders
+- [LK9](LK9.md): a guest's move between rings left a symbolic link behind
 - [LK10](LK10.md): a guest's mount took `ln -s`, and then saved nothing
 - [LK11](LK11.md): after a pass that was held back, a guest's `sync` replaced a colleague's file
 - [LR1](LR1.md): a bulk delete said "not saved", and deleted
 - [LS1](LS1.md): `numpy.savetxt` could not write to a binary file
 - [LS2](LS2.md): `keel cp -` with a closed input saved an empty file
+- [MO1](MO1.md): `publish` and `sync --delete` take a marker that is later than their listing
+- [MO2](MO2.md): a copy has a marker, and neither its output nor that output's `.gz`
+- [MO3](MO3.md): a member that was down got erased bytes, if the ring had split meanwhile
+- [MO5](MO5.md): after a mount's kill, another site's `chmod` took the name from a write
+- [MO6](MO6.md): another site's `touch` was a rival of an editor's save
+- [MO7](MO7.md): `keel mv -r` of a project's top emptied a locked folder
+- [MO8](MO8.md): a stalled `keel mv -r` went on after its lease had passed to a lock
+- [MO9](MO9.md): a folder that a job renames is copied under both names
+- [MO10](MO10.md): `publish` keeps an old run's marker beside a later run's unfinished output
 - [MT1](MT1.md): a mount took a restored version for its own lost save, and saved a mixture
 - [MT2](MT2.md): a mount listed a renamed file under neither name
 - [MT3](MT3.md): a mount gave an old file after it had shown a later save, or its user had made one
@@ -878,6 +909,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP37](OP37.md): no alert paged for a ring with one member down and one full
 - [OP38](OP38.md): a revoked user came back as an owner, with her recovery key
 - [OP38a](OP38a.md): a revoked user's recovery key kept an owner's right
+- [OP38b](OP38b.md): an earlier release's recovery key was an owner until an owner's first command
 - [OP39](OP39.md): naming a manager refilled a group's allowance of invitations
 - [OP40](OP40.md): a restore revived an invitation that `revoke` had withdrawn
 - [OP41](OP41.md): the `drain` that `recover` advised could never succeed
@@ -897,6 +929,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP51](OP51.md): a dismissed manager's invitations were listed as open
 - [OP52](OP52.md): `recover` seated a server of a second `add`, and did not list it
 - [OP53](OP53.md): a ring that kept a lost `rotate` never again took a revocation
+- [OP53a](OP53a.md): a ring that kept a lost `rotate` took no order under its repetition
 - [OP54](OP54.md): under a repeated `rotate`, `add` succeeded and was forgotten
 - [OP55](OP55.md): a user who saw only the first of two lost `rotate`s is shut out of the catalog
 - [OP56](OP56.md): one ring that was down made `accept-loss` skip every lost `unshare`
@@ -927,6 +960,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PU3](PU3.md): a watch delivered an instrument's "done" file before its data
 - [PU3b](PU3b.md): in a watch, a marker passed a file in conflict
 - [PU3c](PU3c.md): a plain sync or copy sent a marker before its data
+- [PU3f](PU3f.md): a plain copy finds a job's marker, and misses its output
 - [PU4](PU4.md): a synced SQLite database came back with 10 of its 210 rows, and `verify` agreed
 - [PU4a](PU4a.md): a copy parted a database from its log
 - [PU5](PU5.md): a data set in which one file was a link read back with half of its rows
@@ -934,10 +968,13 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PU7](PU7.md): a lock on a shared log fails for good once another mount has written it
 - [PU8](PU8.md): on a shared FUSE disk, `sync` unlinked a file that another machine was writing
 - [PU9](PU9.md): Amazon's CRT client could not download an empty object
+- [PU10](PU10.md): DuckDB could not write partitions to a new `keel://` folder
 - [PU11](PU11.md): two mounts that made one file with the same bytes got a conflict
 - [PU12](PU12.md): a label with an accent was garbled through S3, and broke boto3's copy
+- [PU13](PU13.md): tools stopped in a mount for want of a named pipe or a hard link
 - [PU14](PU14.md): an unexpanded `~` made a folder of that name
 - [PU15](PU15.md): a time with no offset was read as UTC
+- [PU16](PU16.md): abandoned S3 uploads filled a quota, and were shown as files
 - [PU17](PU17.md): `admin init` took slips in the cluster's file
 - [PU18](PU18.md): `blockcache::keel://` raised `AttributeError`
 - [PY1](PY1.md): closing a compressed file hid a failed save
@@ -947,6 +984,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PY5](PY5.md): `fs.mv` of a name with brackets moved another file
 - [PY6](PY6.md): `fs.rm("x/")` deleted the file `x`
 - [PY7](PY7.md): `fs.get` wrote outside its folder
+- [RA1](RA1.md): an overloaded ring's leader changes every few seconds
 - [RC1](RC1.md): a follower that copied a state across a change of leader set its whole cache aside
 - [RC2](RC2.md): a folder that a member was killed in stayed `.unfinished` for good
 - [RT2](RT2.md): Python, the Rust library and a race gave a file a folder's name
@@ -979,6 +1017,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [SN9](SN9.md): under a limit on versions, a `restore --at --delete` that was cut short could never be completed
 - [SN10](SN10.md): erasing a version let the one before it outlive the limit on age
 - [SN10a](SN10a.md): a sweep dropped a restored version at once, if its own batch replaced the restoration
+- [SZ1](SZ1.md): a first sync takes gigabytes of memory
+- [SZ2](SZ2.md): a member that was away from a large, busy ring did not vote for minutes
 - [TR1](TR1.md): after a recovery and a rotation, only the retired administrators' invitations worked
 - [TR2](TR2.md): `project restore` brought back a stranger's project, and bound the name to it
 - [TR2a](TR2a.md): `project restore` accepted a private project's new name on the catalog's word
@@ -1037,3 +1077,4 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
 - [ZZ1](ZZ1.md): a passed holder's DuckDB log was saved beside a newer database
+- [ZZ2](ZZ2.md): a passed holder's mapped page took the next holder's file

@@ -5,12 +5,14 @@ import os
 from functools import partial
 
 from beside import ONSET
-from failures import Rows, everyday
+from failures import SICK, Rows, everyday, fault
 from runs import Op, Run, Trial, between, quantile
 
 TINY = "size = { median = 1024, sigma = 0.8, max = 32768 }"
 PEAK_ENDS, LAST = ONSET + 20, ONSET + 35
-CARRIED: dict[tuple[int, int], int] = {}
+KILLED_AT = ONSET + 10
+KILL = f"fault = [{fault('kill', SICK, at=KILLED_AT)}]\n"
+CARRIED: dict[tuple[int, int, int], int] = {}
 
 
 def small_cluster(
@@ -22,11 +24,12 @@ def small_cluster(
     is_cold: bool = False,
     part: str = "",
     settings: str = "",
+    f: int = 1,
 ) -> Run:
-    """Four sites, f = 1. The primaries share one core, unless their links are to be the limit."""
+    """Four sites for each fault tolerated. Four primaries share a core, unless their links are to be the limit."""
     cores = sorted(os.sched_getaffinity(0))
-    held = cores[: 3 if link else 1]
-    text = f"duration_s = {seconds}\nusers = {users or 400}\nprojects = 40\nfiles = 2000\nfaults_tolerated = 1\n"
+    held = cores[: 3 if link else f]
+    text = f"duration_s = {seconds}\nusers = {users or 400}\nprojects = 40\nfiles = 2000\nfaults_tolerated = {f}\n"
     text += f"{settings}[cluster]\nsecondaries_per_site = 1\n[preload]\n{TINY}\n"
     text += f"[network]\nprimary_mbit_s = {link}\n" if link else ""
     text += "".join(f'[[traffic]]\nop = "save"\nat_home = 0.8\n{TINY}\n{it}\n' for it in streams)
@@ -36,18 +39,18 @@ def small_cluster(
         text += f"per_s = {users}\nuntil_s = 0.001\n"
     flags = ["--sharing", "user" if users else "lab", "--wan", "packets" if link else "builtin"]
     agent = {"do": "hold", "cores": held, "until": seconds}
-    return Run(trial, text, "four-sites", agent, flags, cores[len(held) :], part)
+    return Run(trial, text, "four-sites" if f == 1 else "tidewater", agent, flags, cores[len(held) :], part)
 
 
-def carried(trial: Trial, users: int, link: int) -> int:
+def carried(trial: Trial, users: int, link: int, f: int) -> int:
     """The most that any 3 s of a rising load answered, with no failure and a median wait under a second."""
-    if (users, link) not in CARRIED and not trial.carried:
+    if (users, link, f) not in CARRIED and not trial.carried:
         stream = f"per_s = {3000 if users or link else 6000}\nfrom_s = 0\nramp_s = 20"
-        run = small_cluster(trial, 20, [stream], users, link, part="-ramp")
+        run = small_cluster(trial, 20, [stream], users, link, part="-ramp", f=f)
         waits = {start: [it["ms"] for it in between(run.saves, start, start + 3)] for start in range(18)}
         held = [start for start, ms in waits.items() if max(ms) < math.inf and quantile(ms, 0.5) < 1000]
-        CARRIED[users, link] = int(max(run.answered(start, start + 3) for start in held))
-    return trial.carried or CARRIED[users, link]
+        CARRIED[users, link, f] = int(max(run.answered(start, start + 3) for start in held))
+    return trial.carried or CARRIED[users, link, f]
 
 
 def show_bystanders(run: Run, peak: list[Op], usual: float) -> None:
@@ -69,12 +72,19 @@ def is_calm(run: Run, at: int, usual: float) -> bool:
 
 
 def overload(
-    trial: Trial, times: int, users: int = 0, link: int = 0, hot: str = "", is_cold: bool = False, settings: str = ""
+    trial: Trial,
+    times: int,
+    users: int = 0,
+    link: int = 0,
+    hot: str = "",
+    is_cold: bool = False,
+    settings: str = "",
+    f: int = 1,
 ) -> None:
     """Half of what is carried, then the multiple for 20 s, then half again. All the excess hits a `hot` project."""
-    base = carried(trial, users, link)
+    base = carried(trial, users, link, f)
     more = f"per_s = {int(base * (times - 0.5))}\nfrom_s = {ONSET}\nuntil_s = {PEAK_ENDS}\n{hot}"
-    run = small_cluster(trial, LAST, [f"per_s = {base // 2}", more], users, link, is_cold, settings=settings)
+    run = small_cluster(trial, LAST, [f"per_s = {base // 2}", more], users, link, is_cold, settings=settings, f=f)
     peak = between(run.saves, ONSET, PEAK_ENDS)
     failed = [it for it in peak if not it["ok"]]
     usual = quantile(run.needless(between(run.saves, 0, ONSET - 1)), 0.5)
@@ -94,7 +104,11 @@ def overload(
     trial.show("saves that failed before the overload", early, 0, unit="")
     calm_from = max((at + 1 for at in range(PEAK_ENDS, LAST) if not is_calm(run, at, usual)), default=PEAK_ENDS)
     trial.show("back to the usual waits after", math.inf if calm_from == LAST else calm_from - PEAK_ENDS, 3, unit="s")
-    run.close(most_replaced=0)
+    if KILL in settings:
+        changes = [it["at_us"] / 1e6 for it in run.report["leader_changes"]]
+        others = sum(not KILLED_AT <= at < KILLED_AT + 2 for at in changes)
+        trial.show("leaders replaced, but for the 2 s after the kill", others, 0, unit="")
+    run.close(most_replaced=None if KILL in settings else 0)
 
 
 def flood(trial: Trial, kind: str) -> None:
@@ -116,6 +130,7 @@ OVERLOAD: Rows = {
     "cold-crowd-4": partial(overload, times=4, users=2000, is_cold=True),
     "hot-project": partial(overload, times=4, hot='project_at = "hamburg"'),
     "one-user": partial(overload, times=4, hot='project_at = "hamburg"\nusers = 2'),
+    "killed-leader-4": partial(overload, times=4, settings=KILL, f=2),
     "narrow-link": partial(overload, times=4, link=40),
     **{f"flood-{kind}": partial(flood, kind=kind) for kind in ("saves", "large_saves", "labels")},
 }

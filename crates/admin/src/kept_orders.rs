@@ -19,9 +19,10 @@ impl<T: Transport> Operator<T> {
     }
 
     /// Each server's changes of administrators, and its revocations from this date on. None is verified.
-    async fn kept_by_servers(&self, date: Time) -> Vec<Vec<Order>> {
+    pub(crate) async fn kept_by_servers(&self, date: Time) -> Vec<Vec<Order>> {
         let servers = Vec::from_iter(self.directory.servers.keys().copied());
-        let replies = self.ask_each(&servers, &Question::Kept(date)).await.into_iter();
+        let question = Question::Kept(date, self.transport.delegation());
+        let replies = self.ask_each(&servers, &question).await.into_iter();
         replies
             .filter_map(|(_, heard)| match heard.reply {
                 Reply::KeptOrders(orders) => Some(orders),

@@ -219,8 +219,32 @@ impl Operator<Remote> {
         let (user, directory) = (self.user(), self.user().client().directory());
         user.appoint(&directory.rings[&RingId::CATALOG].range).await?;
         let rings = directory.rings.values().filter(|founded| founded.ring != RingId::CATALOG);
-        let told = rings
-            .map(async |founded| user.appoint(&founded.range).await.err().map(|error| (founded.ring, error)));
+        let told = rings.map(async |founded| {
+            let mut told = user.appoint(&founded.range).await;
+            if let Err(keel_client::Error::Refused(keel_proof::Refusal::Denied)) = told {
+                self.pass_lost_changes(founded.ring).await;
+                told = user.appoint(&founded.range).await;
+            }
+            told.err().map(|error| (founded.ring, error))
+        });
         Ok(join_all(told).await.into_iter().flatten().collect())
+    }
+
+    /// Rule O5: takes this founded ring, and each that has split from it, from a lost change to that change's repetition.
+    async fn pass_lost_changes(&self, founded: RingId) {
+        let rotations = self.user().client().directory().carried_rotations();
+        let (survey, kept) = tokio::join!(self.survey(), self.kept_by_servers(keel_proof::Time(u64::MAX)));
+        for ring in survey.rings.values().map(|it| it.committee()).filter(|it| it.ring.founded() == founded) {
+            let lost = kept.iter().flatten().find(|it| Some(it.digest()) == ring.appointment);
+            if let Some(lost) = lost.map(std::slice::from_ref)
+                && keel_proof::Order::appoint_again(&rotations, lost)
+            {
+                // The next try reports a ring that has failed.
+                _ = self
+                    .user()
+                    .submit_across(&ring.range, keel_proof::Op::Appoint([lost, &rotations].concat()))
+                    .await;
+            }
+        }
     }
 }

@@ -179,7 +179,7 @@ impl Transport for Remote {
     }
 
     fn delegation(&self) -> Delegation {
-        self.user.session().delegation()
+        self.user.session().delegation_in(Some(ProjectId::CATALOG))
     }
 
     async fn is_decided(&self, key: Key, op: Op) -> bool {

@@ -49,7 +49,7 @@ pub enum Question {
     /// Leaves a revocation with a server.
     Keep(Box<Order>),
     /// What a server has kept, with the revocations from this date on.
-    Kept(Time),
+    Kept(Time, Delegation),
 }
 
 pub struct Heard {
@@ -66,7 +66,7 @@ impl Question {
             Self::Holdings => Message::Reads(ToReads::GetStatus(tag)),
             Self::Reserve(proven_order) => Message::Reads(ToReads::Reserve(tag, proven_order)),
             Self::Keep(order) => Message::Reads(ToReads::Keep(tag, order)),
-            Self::Kept(date) => Message::Reads(ToReads::GetKept(tag, date)),
+            Self::Kept(date, delegation) => Message::Reads(ToReads::GetKept(tag, date, delegation)),
             Self::Read(read) => Message::Reads(ToReads::Read(Box::new(Read { tag, ..*read }))),
             Self::AdminOrder(instruction) => Message::Consensus(ToConsensus::AdminOrder(tag, instruction)),
         }

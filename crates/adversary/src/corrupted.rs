@@ -5,7 +5,7 @@
 
 use std::mem;
 
-use keel_machine::{Action, Context, Input, Instant, Machine, Now, Part, Peer};
+use keel_machine::{Action, Context, Input, Instant, Machine, Now, Part, Payer, Peer};
 use keel_proof::Hash;
 use keel_wire::Message;
 
@@ -50,6 +50,10 @@ impl Machine for Corrupted {
         self.deliver_own(now, out);
         self.run_honest(now, out, |honest, now, actions| honest.poll(now, actions));
         self.deliver_own(now, out);
+    }
+
+    fn has_room_for(&mut self, now: Instant, payer: Payer, message: &Message) -> bool {
+        self.honest.has_room_for(now, payer, message)
     }
 
     fn deadline(&self) -> Option<Instant> {

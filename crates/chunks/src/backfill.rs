@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Instant, Lease, Owner, Snapshot};
-use keel_proof::content::{Content, Visited};
-use keel_proof::{Block, ProjectId, RingId, Time};
+use keel_machine::{Action, Instant, Lease, Owner, Save, Snapshot};
+use keel_proof::content::{ChunkId, Content, Visited};
+use keel_proof::{Block, Key, RingId, Time, VersionNumber};
 
 use crate::ctx::Ctx;
 use crate::gather::{Budget, Failure, Gap, Gathering, Options, Progress};
@@ -39,33 +39,62 @@ type Group = (RingId, u64);
 
 #[derive(Default)]
 pub struct Backfill {
-    /// Each save has its ring's time when it became final, and ours.
-    queued: VecDeque<(RingId, ProjectId, Content, Owner, Time, Instant)>,
-    gatherings: Vec<(Group, Gathering, Time, Instant)>,
+    queued: VecDeque<Wanted>,
+    gatherings: Vec<(Group, Gathering, Wanted)>,
     visited: BTreeMap<Group, Visited>,
     next_tick: Instant,
+}
+
+/// A final save of large content.
+#[derive(Clone)]
+struct Wanted {
+    ring: RingId,
+    key: Key,
+    content: Content,
+    number: Option<VersionNumber>,
+    saver: Owner,
+    /// The time of its block.
+    saved: Time,
+    /// Its ring's time when it became final, and ours.
+    time: Time,
+    since: Instant,
+}
+
+impl Wanted {
+    /// Rule R7: whether we never had the content, and the ring may have erased it since.
+    fn is_too_late(&self, ctx: &Ctx) -> bool {
+        let Self { key, content, number, .. } = self;
+        let save = Save { index: 0, key, content: *content, number: *number, time: self.saved };
+        // A split may have given the file to another ring.
+        let seats = ctx.seats.rings().filter_map(|ring| ctx.seats.get(ring));
+        seats
+            .filter(|it| it.certificate.header.range.contains(key))
+            .any(|it| save.may_be_erased_in(&it.state, &it.certificate.header.range))
+            && !ctx.local_chunks.disk.keeps(&ChunkId { project: key.project, hash: content.root })
+    }
 }
 
 impl Backfill {
     /// Queues the large content that these final blocks saved. Returns false if there was no room for all of it.
     pub fn queue(&mut self, now: Instant, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> bool {
         let mut has_room = true;
-        let entries = blocks.iter().flat_map(|block| &block.batch.entries);
-        for request in entries.map(|entry| &entry.signed.request) {
-            let Some(content) = request.large_content() else { continue };
-            // Skip a request only if it is known to have failed. If its outcome has been dropped already, it may
-            // have succeeded.
-            let outcome = snapshot.state.outcome(&request.request_key());
-            if matches!(outcome, Ok(Some(outcome)) if !outcome.is_applied()) {
-                continue;
+        for block in blocks {
+            let requests = block.batch.entries.iter().map(|entry| &entry.signed.request).enumerate();
+            for (index, request) in requests.filter(|(_, request)| request.large_content().is_some()) {
+                // If its outcome has been dropped already, it may have succeeded.
+                let outcome = snapshot.state.outcome(&request.request_key()).ok().flatten();
+                let Some(Save { key, content, number, time: saved, .. }) = Save::of(block, index, outcome)
+                else {
+                    continue;
+                };
+                if self.queued.len() == QUEUED {
+                    has_room = false;
+                    continue;
+                }
+                let saver = Owner::new(&request.author, keel_wire::chunks::file_tag(&key.path));
+                let (ring, key, time) = (snapshot.ring(), key.clone(), snapshot.certificate.header.time);
+                self.queued.push_back(Wanted { ring, key, content, number, saver, saved, time, since: now });
             }
-            if self.queued.len() == QUEUED {
-                has_room = false;
-                continue;
-            }
-            let saver = Owner::new(&request.author, keel_wire::chunks::file_tag(&request.key.path));
-            let time = snapshot.certificate.header.time;
-            self.queued.push_back((snapshot.ring(), request.key.project, content, saver, time, now));
         }
         has_room
     }
@@ -78,8 +107,9 @@ impl Backfill {
         }
         self.next_tick = now + TICK;
         while self.gatherings.len() < AT_ONCE
-            && let Some((ring, project, content, saver, time, queued)) = self.queued.pop_front()
+            && let Some(wanted) = self.queued.pop_front()
         {
+            let Wanted { ring, content, saver, .. } = wanted;
             // A reconciliation pass may have gone by this file before the version was saved. The lease keeps that
             // pass from collecting the chunks.
             let until = ctx.receipt_end(ring);
@@ -89,14 +119,18 @@ impl Backfill {
                 ..Options::default()
             };
             let group = group_of(ring, ctx);
-            self.gatherings.extend(
-                Gathering::new(ring, project, content, options)
-                    .map(|gathering| (group, gathering, time, queued)),
-            );
+            let gathering = Gathering::new(ring, wanted.key.project, content, options);
+            self.gatherings.extend(gathering.map(|gathering| (group, gathering, wanted)));
         }
         let steps = STEPS.min(STEPS_IN_ALL / self.gatherings.len().max(1));
-        self.gatherings.retain_mut(|(group, gathering, ..)| {
+        self.gatherings.retain_mut(|(group, gathering, wanted)| {
             let visited = self.visited.entry(*group).or_default();
+            // Only a full pass can tell whether another version needs it.
+            if wanted.is_too_late(ctx) {
+                visited.clear();
+                failed.push((wanted.ring, Gap { lacks_room: false, unwalked: Some(wanted.key.project) }));
+                return false;
+            }
             match gathering.advance(now, &mut Budget::of(steps), visited, ctx, out) {
                 Ok(Progress::Waiting | Progress::OutOfSteps) => true,
                 Ok(Progress::Complete) | Err(Failure::Malformed(_)) => false,
@@ -118,29 +152,28 @@ impl Backfill {
         });
     }
 
+    /// The saves that are not yet gathered, oldest first.
+    fn wanted(&self) -> impl Iterator<Item = &Wanted> {
+        self.gatherings.iter().map(|(.., wanted)| wanted).chain(&self.queued)
+    }
+
     pub fn is_filling(&self, ring: RingId) -> bool {
-        self.gatherings.iter().any(|(_, it, ..)| it.ring == ring)
-            || self.queued.iter().any(|(of, ..)| *of == ring)
+        self.wanted().any(|it| it.ring == ring)
     }
 
     /// The earliest time of a state whose saves are not all gathered.
     pub fn oldest(&self) -> Option<Time> {
-        let begun = self.gatherings.iter().map(|(_, _, time, _)| *time);
-        begun.chain(self.queued.iter().map(|(.., time, _)| *time)).min()
+        self.wanted().map(|it| it.time).min()
     }
 
     /// When the ring's oldest save that is not yet gathered became final here.
     pub fn waiting_since(&self, ring: RingId) -> Option<Instant> {
-        let begun = self.gatherings.iter().map(|(_, it, _, queued)| (it.ring, *queued));
-        let mut all = begun.chain(self.queued.iter().map(|(ring, .., queued)| (*ring, *queued)));
-        all.find(|(of, _)| *of == ring).map(|(_, queued)| queued)
+        self.wanted().find(|it| it.ring == ring).map(|it| it.since)
     }
 
     /// The rings with a save that is [`LATE`].
     pub fn late_rings(&self, now: Instant) -> BTreeSet<RingId> {
-        let begun = self.gatherings.iter().map(|(_, it, _, queued)| (it.ring, queued));
-        let all = begun.chain(self.queued.iter().map(|(ring, .., queued)| (*ring, queued)));
-        all.take_while(|(_, queued)| now.since(**queued) > LATE).map(|(ring, _)| ring).collect()
+        self.wanted().take_while(|it| now.since(it.since) > LATE).map(|it| it.ring).collect()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -155,10 +188,10 @@ fn group_of(ring: RingId, ctx: &Ctx) -> Group {
 #[cfg(test)]
 mod tests {
     use keel_machine::{Context, Disk, Kept, Write};
-    use keel_proof::content::{Chunk, ChunkId};
+    use keel_proof::content::Chunk;
     use keel_proof::map::{MemoryNodes, NodeSource};
     use keel_proof::{Administrators, Founding, RingPlan, Role, Server, Site};
-    use keel_proof::{Blob, Directory, Hash, Member, SecretKey, ServerId, SiteId, encode};
+    use keel_proof::{Blob, Directory, Hash, Member, ProjectId, SecretKey, ServerId, SiteId, encode};
 
     use super::*;
 
@@ -249,16 +282,17 @@ mod tests {
         chunks.extend(indexes.into_iter().map(|(index, _)| index).chain([root]));
 
         let (mut ctx, mut backfill, mut out) = (server_with(chunks), Backfill::default(), Vec::new());
-        backfill.queued.extend(
-            [(
-                RingId::CATALOG,
-                ProjectId(1),
-                content,
-                Owner { writer: 1, file: 1 },
-                Time(0),
-                Instant::default(),
-            ); 2 * AT_ONCE],
-        );
+        let wanted = Wanted {
+            ring: RingId::CATALOG,
+            key: Key::new(ProjectId(1), "file"),
+            content,
+            number: None,
+            saver: Owner { writer: 1, file: 1 },
+            saved: Time(0),
+            time: Time(0),
+            since: Instant::default(),
+        };
+        backfill.queued.extend(vec![wanted; 2 * AT_ONCE]);
         while let Some(now) = backfill.deadline() {
             assert!(backfill.poll(now, &mut ctx, &mut out).is_empty());
             for action in out.extract_if(.., |action| matches!(action, Action::Prefetch(..))) {

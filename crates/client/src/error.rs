@@ -77,6 +77,9 @@ pub enum Error {
     BytesLost(FailureReport),
     #[error("you may not read this project, or that part of it; ask an owner to share it with you")]
     Denied,
+    /// Rule Q13.
+    #[error("only an enrolled user or an administrator may read that from the catalog; see `keel whoami`")]
+    NotEnrolled,
     #[error("refused: {0}")]
     Refused(Refusal),
     #[error("conflict: the latest version is {latest}{}", if *live { "" } else { ", and the file is absent" })]
@@ -269,6 +272,7 @@ impl Error {
             | Self::ClocksDiffer
             | Self::Unavailable(_) => Class::Unavailable,
             Self::Denied
+            | Self::NotEnrolled
             | Self::ChangedHands { .. }
             | Self::Refused(
                 Refusal::Denied

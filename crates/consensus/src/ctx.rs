@@ -65,6 +65,8 @@ pub(crate) struct Ctx<'a> {
     pub pool_bytes: Option<usize>,
     pub unvouched: &'a mut BTreeMap<ServerId, usize>,
     pub waits_for_checkpoint: &'a mut bool,
+    /// Whether a replay must wait for the checkpoint that is being stored.
+    pub checkpoint_is_overdue: &'a mut bool,
     pub provenance: Provenance,
     pub unchecked: &'a mut BTreeSet<RingId>,
     pub out: &'a mut Vec<Action>,
@@ -94,6 +96,7 @@ pub(crate) struct Shared {
     unvouched: BTreeMap<ServerId, usize>,
     /// Whether no update may be executed until the checkpoint that is being stored is done (rule X5).
     waits_for_checkpoint: bool,
+    checkpoint_is_overdue: bool,
     provenance: Provenance,
     /// The rings whose answers to our SYNC may yet show that the log is old. We resume in no ring while there are any
     /// (rule R2).
@@ -119,6 +122,7 @@ impl Shared {
             pool_bytes: None,
             unvouched: BTreeMap::new(),
             waits_for_checkpoint: false,
+            checkpoint_is_overdue: false,
             provenance,
             unchecked: BTreeSet::new(),
         }
@@ -143,6 +147,7 @@ impl Shared {
             pool_bytes: self.pool_bytes,
             unvouched: &mut self.unvouched,
             waits_for_checkpoint: &mut self.waits_for_checkpoint,
+            checkpoint_is_overdue: &mut self.checkpoint_is_overdue,
             provenance: self.provenance,
             unchecked: &mut self.unchecked,
             out,

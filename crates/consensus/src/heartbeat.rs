@@ -44,6 +44,15 @@ pub(crate) fn send(ctx: &mut Ctx, replicas: &Replicas, rested: &mut Instant) {
     advise_readers(ctx, replicas);
 }
 
+/// Rule L11: counts the time for which we did not run when a heartbeat was due. An overload explains that only if it found
+/// us well, since our stalls may otherwise have caused it.
+pub(crate) fn note_stall(ctx: &mut Ctx, replicas: &Replicas, stall: Duration) {
+    let stall = if ctx.is_overloaded() { Duration::ZERO } else { stall };
+    let mut seats = replicas.iter().filter(|replica| replica.is_member());
+    let is_explained = ctx.rate.is_limiting() && seats.all(|seat| seat.own_health(ctx) == Health::Well);
+    ctx.vitals.on_own_beat(stall, is_explained);
+}
+
 /// Rule L14: sends the readers away once we ail among the members of every ring, and has them back once we are well in any.
 fn advise_readers(ctx: &mut Ctx, replicas: &Replicas) {
     let seats = replicas.iter().filter(|replica| replica.is_member());

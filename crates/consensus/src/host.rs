@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use keel_machine::{
-    Action, Context, Event, Input, Instant, Machine, Notice, Now, Part, Peer, RareEvent, Recovered, Write,
+    Action, Context, Event, Input, Instant, Machine, Notice, Now, Part, Payer, Peer, RareEvent, Recovered,
+    Write,
 };
 use keel_proof::{Attestation, BatchSignature, Claim, Epoch, Hash, Receipt, RingId};
 use keel_proof::{Command, Directory, Invalid, ProvenOrder};
@@ -418,8 +419,7 @@ impl Consensus {
         }
         let is_beat = self.timers.run(now);
         if is_beat {
-            let stall = self.timers.take_stall();
-            ctx.vitals.on_own_beat(if ctx.is_overloaded() { Duration::ZERO } else { stall });
+            heartbeat::note_stall(ctx, &self.replicas, self.timers.take_stall());
         } else {
             heartbeat::pulse(ctx);
         }
@@ -548,6 +548,18 @@ impl Machine for Consensus {
         }
         self.start_child_rings(now, out);
         self.shared.batch_signer.poll(now.instant, self.shared.tick.length(Part::Consensus), out);
+    }
+
+    fn has_room_for(&mut self, now: Instant, payer: Payer, message: &Message) -> bool {
+        let (Message::Consensus(ToConsensus::Submit { reply_to, .. }), Peer::Client(link)) =
+            (message, payer.peer)
+        else {
+            return true;
+        };
+        let rate = &mut self.shared.rate;
+        self.replicas
+            .get(reply_to.ring)
+            .is_none_or(|replica| replica.has_room_for(now, rate, link, payer.account.group()))
     }
 
     fn deadline(&self) -> Option<Instant> {

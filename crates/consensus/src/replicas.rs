@@ -228,9 +228,10 @@ impl Replicas {
                         self.visit(ring, |replica| replica.inherit_blocks(blocks))
                     }
                     ChildStart::State(snapshot) => {
+                        let lacks_content = self.all[&parent].has_left_content_out();
                         if self
                             .get_mut(snapshot.ring())
-                            .is_some_and(|replica| replica.inherit(ctx, &snapshot))
+                            .is_some_and(|replica| replica.inherit(ctx, &snapshot, lacks_content))
                         {
                             child_states.push(snapshot);
                         }

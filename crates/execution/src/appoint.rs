@@ -44,18 +44,28 @@ impl Generation {
 impl Execution {
     /// Ends the epoch, with the last of these orders as the next committee's appointment. If the ring has that
     /// appointment already, this succeeds and ends no epoch.
-    pub(crate) fn appoint(&mut self, id: RequestId, request: &Request, rotations: &[Order]) -> Step {
+    pub(crate) fn appoint(&mut self, id: RequestId, request: &Request, listed: &[Order]) -> Step {
         let current = &self.rules.committee;
+        let may_have_kept_one = self.follows(Ruleset::FOURTH) && current.ring != RingId::CATALOG;
+        let (lost, rotations) =
+            if may_have_kept_one { Order::split_off_lost(listed) } else { (None, listed) };
         let appointment = rotations.last().map(Order::digest);
         if appointment == current.appointment {
             return self.list_rotations(id, request, rotations);
         }
         let generation = Generation((self.left_out_of(rotations) + rotations.len()) as u64);
         require(appointment == self.published_appointment(generation)?, Refusal::Outdated)?;
-        self.verify_rotations(current.appointment, rotations)?;
+        match lost {
+            None => self.verify_rotations(current.appointment, rotations)?,
+            Some(lost) => {
+                let founders = &self.rules.directory.founding.administrators;
+                let verdict = self.rules.verifier.repetition(current, founders, lost, rotations);
+                require(verdict.is_ok(), Refusal::Denied)?;
+            }
+        }
         let next = Committee { appointment, ..current.successor(self.view) };
         let retired = [self.lately_retired()?, vec![(current.appointment, self.steady_time())]].concat();
-        let (last, earlier) = rotations.split_last().ok_or(Refusal::Denied)?;
+        let (last, earlier) = listed.split_last().ok_or(Refusal::Denied)?;
         let founding = self.rules.directory.founding.founding_summary();
         self.hand_over(vec![next], &ProvenOrder::new(founding, earlier.to_vec(), last.clone()))?;
         Ok(self.state.set_note(Note::Retired, &retired)?)

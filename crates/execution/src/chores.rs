@@ -22,6 +22,9 @@ impl Execution {
             self.state.remove_chore(&chore)?;
             match chore.kind {
                 ChoreKind::MoveOldDeletes(path) => self.move_old_deletes(Key::new(chore.project, path))?,
+                ChoreKind::LowerRecoveryKeys(walk) => {
+                    steps -= self.find_recovery_keys(chore.project, walk, steps)?
+                }
                 _ if !self.rules.committee.range.meets(chore.project) => {}
                 ChoreKind::Unpin(reached) => steps -= self.unpin_some(chore.project, reached, steps)?,
                 ChoreKind::DropOldLeases(walk) => {

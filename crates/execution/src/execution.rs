@@ -10,11 +10,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keel_proof::RingId;
 use keel_proof::catalog::Record;
 use keel_proof::limits::{BATCH_BYTES, BATCH_ENTRIES, ENTRY_BYTES, INLINE_BYTES, OUTCOME_RETENTION};
 use keel_proof::map::MissingNode;
 use keel_proof::removal::Progress;
-use keel_proof::state::{Changes, Note, State, Timeline};
+use keel_proof::state::{Changes, KeyringWalk, Note, State, Timeline};
 use keel_proof::{Batch, Block, Committee, Entry, Header, Invalid, Op, Outcome, ProjectId, Refusal, Request};
 use keel_proof::{Height, Ledger, ProvenOrder, PublicKey, RequestId, RequestKey, Right, Ruleset, Time, View};
 
@@ -189,6 +190,16 @@ impl Execution {
         }
         if ruleset >= Ruleset::FOURTH && is_new_second(parent.time, time) {
             execution.end_grants()?;
+        }
+        let is_upgraded =
+            parent.ruleset < Ruleset::FOURTH && ruleset >= Ruleset::FOURTH && parent.height > Height(0);
+        if is_upgraded && rules.committee.ring != RingId::CATALOG {
+            execution
+                .queue_recovery_keys(rules.committee.range.start.project, KeyringWalk::from_the_end())?;
+        }
+        let is_due = parent.ruleset < ruleset || is_new_second(parent.time, time);
+        if ruleset >= Ruleset::FOURTH && rules.committee.ring == RingId::CATALOG && is_due {
+            execution.state.open_earlier_records()?;
         }
         Ok(execution)
     }

@@ -21,6 +21,11 @@ impl Execution {
         if content.is_none() && !live && !even_if_absent {
             return Ok(Outcome::Absent(latest));
         }
+        // She is answered as if the folder had a record.
+        if !live && self.adds_anothers_folder(request)? {
+            require(condition == Condition::Absent, Refusal::Denied)?;
+            return Ok(Outcome::Conflict { latest, live: true });
+        }
         let version = self.next_version(id, request, previous.as_ref(), content, metadata)?;
         if let Some(bundled) = request.bundled() {
             let overlap = overlaps::proven(request, previous.as_ref(), &version);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use keel_proof::grant::{Grant, GrantChange, MOST_GRANTS};
+use keel_proof::grant::{Grant, GrantChange, MOST_GRANTS, Start};
 use keel_proof::map::MissingNode;
 use keel_proof::{ProjectId, PublicKey, Refusal, Request, Right, Ruleset, Time};
 
@@ -63,7 +63,8 @@ impl Execution {
         }
         if let Some(right) = right.filter(|_| until.is_none_or(|until| until > self.time)) {
             let by = if link.is_some() { request.author } else { self.member_behind(request)? };
-            holding.grants.push(Grant { folder, right, until, by, at, link });
+            let start = Start { height: self.born(), serial: self.state.serial_before()? };
+            holding.grants.push(Grant { folder, right, until, by, at, start, link });
         }
         require(holding.grants.len() <= MOST_GRANTS, Refusal::Quota)?;
         self.assign(project, BTreeMap::from([(who, holding)]))?;

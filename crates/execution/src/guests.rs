@@ -146,6 +146,20 @@ impl Execution {
         Ok(grant.link.is_none() && age < OWN_FOR && latest.author == request.author)
     }
 
+    /// Whether someone who may only add would give a record, and so a mode, to a folder that may have others' files.
+    pub(crate) fn adds_anothers_folder(&self, request: &Request) -> Step<bool> {
+        let Request { key, author, .. } = request;
+        if !key.path.ends_with('/') || self.state.right(key.project, author)? >= Some(Right::Write) {
+            return Ok(false);
+        }
+        let grants = Grants(self.state.grants_usable_by(key.project, author)?);
+        let adding = grants.with(Right::Add).filter(|grant| grant.covers(&key.path));
+        let Some(grant) = adding.min_by_key(|grant| grant.link.is_some()) else { return Ok(false) };
+        let (range, own) = (&self.rules.committee.range, grant.link.is_none().then_some(*author));
+        Ok(!grants.let_write(&key.path)
+            && (!range.has_all_below(key) || self.state.lives_below_but_for(range, key, own)?))
+    }
+
     /// Refuses so many bytes, if the request's author has a drop box with less room.
     pub(crate) fn require_room_in_link(&self, request: &Request, bytes: u64) -> Step {
         let project = request.key.project;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keel_proof::lease::{
-    Holder, LASTS, Lease, LeaseChange, LeaseKind, MOST_LEASES, RENEWABLE_FOR, Rival, Want,
+    Holder, LASTS, Lease, LeaseChange, LeaseKind, MOST_LEASES, RENEWABLE_FOR, Rival, Want, is_folder,
 };
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Chore, ChoreKind, LeaseWalk};
@@ -94,14 +94,13 @@ impl Execution {
     }
 
     fn search_path<'a>(&mut self, search: &mut Search<'a>, path: &'a str, kind: LeaseKind) -> Step {
-        for (slash, _) in path.rmatch_indices('/') {
-            let folder = &path[..=slash];
+        for folder in path.rmatch_indices('/').map(|(slash, _)| &path[..=slash]).chain([""]) {
             if !search.folders.insert(folder) {
                 break;
             }
             self.search(search, LeaseWalk::against(folder, LeaseKind::Exclusive))?;
         }
-        let own = if path.ends_with('/') { LeaseWalk::below(path) } else { LeaseWalk::against(path, kind) };
+        let own = if is_folder(path) { LeaseWalk::below(path) } else { LeaseWalk::against(path, kind) };
         self.search(search, own)
     }
 
@@ -111,7 +110,7 @@ impl Execution {
             let Some((key, lease)) = self.state.next_lease(search.request.key.project, &mut walk)? else {
                 return Ok(());
             };
-            let rival = if key.path.ends_with('/') { Rival::Folder } else { Rival::File };
+            let rival = if is_folder(&key.path) { Rival::Folder } else { Rival::File };
             search.passed += 1;
             require(search.passed <= PASSED_LEASES, Refusal::Leased(rival))?;
             let is_own = lease.author == search.request.author && Some(lease.holder) == search.holder;
@@ -123,10 +122,10 @@ impl Execution {
     }
 
     /// A ring that has split still has the other half's leases, and never hears of their ends.
-    fn decides_lease_of(&self, key: &Key) -> bool {
+    pub(crate) fn decides_lease_of(&self, key: &Key) -> bool {
         let range = &self.rules.committee.range;
         let begins_within = range.start.project == key.project && range.start.path.starts_with(&key.path);
-        range.contains(key) || (key.path.ends_with('/') && begins_within)
+        range.contains(key) || (is_folder(&key.path) && begins_within)
     }
 
     /// Returns how many leases it has looked at.

@@ -81,7 +81,7 @@ impl Execution {
         Ok(Recount { number: change.number, time: change.time })
     }
 
-    fn goes_on_elsewhere(&self, project: ProjectId) -> bool {
+    pub(crate) fn goes_on_elsewhere(&self, project: ProjectId) -> bool {
         self.rules.committee.range.end.project == project
     }
 
@@ -106,6 +106,8 @@ impl Execution {
         self.require_governed(project)?;
         require(self.state.watermark(project)?.number == after && after < change.number, Refusal::Outdated)?;
         require(self.knows_author_of(change)?, Refusal::Outdated)?;
+        // The first ring may have raised its rules before this one.
+        require(change.lowered().is_none() || self.follows(Ruleset::FOURTH), Refusal::Outdated)?;
 
         let mut vouchers = self.state.vouchers(project)?;
         if self.count_word(&mut vouchers, server, Hash::of("keel/project-change/1", change)) {
@@ -142,6 +144,9 @@ impl Execution {
         if self.follows(Ruleset::FOURTH) && *change.request == *ProjectChange::DOUBTS_MEMBERS {
             self.void_grants(project)?;
             return Ok(self.state.set_confirmed(project, Confirmed::Awaited)?);
+        }
+        if let Some(keys) = change.lowered() {
+            return self.lower_recovery_keys(project, &keys);
         }
         let (signed, _) = change.signed().ok_or(Refusal::Invalid)?;
         let verified = self.rules.verifier.request(self.rules.committee.cluster, &signed);

@@ -13,7 +13,8 @@ use keel_proof::map::MissingNode;
 use keel_proof::publication::{Publication, Publish, Stage};
 use keel_proof::state::{Chore, ChoreKind, StagedChange};
 use keel_proof::{
-    Key, Ledger, ProjectId, PublicKey, Refusal, Request, RequestId, Right, StackInfo, Version, records,
+    Key, Ledger, ProjectId, PublicKey, Refusal, Request, RequestId, Right, Ruleset, StackInfo, Version,
+    records,
 };
 
 use crate::bundles::overlap_of;
@@ -123,7 +124,10 @@ impl Execution {
             true => self.changes_of_bundle(request, &publication)?,
             false => self.state.staged_changes(project, &publication)?,
         };
-        // Only a bundle's have those of this very batch among them.
+        // That quick walk misses those of this very batch.
+        if changes.len() != publication.changes as usize && self.follows(Ruleset::FOURTH) {
+            changes = self.state.bundled_changes(project, &publication)?;
+        }
         require(changes.len() == publication.changes as usize, Refusal::Outdated)?;
         let dropped = changes.iter().map(|it| dropped_bytes(it.staged.content)).fold(0, u64::saturating_add);
         let (mut ledger, mut replacements) = (self.ledger(project)?, Vec::with_capacity(changes.len()));

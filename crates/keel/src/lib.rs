@@ -75,6 +75,8 @@ pub use listing::Listing;
 pub use pages::{Pages, Scan, Window};
 pub use private::RecoveryKey;
 pub use project::sharing::Grant;
+pub use project::unlocked::FolderLease;
+pub use project::uploads::UnfinishedUpload;
 pub use project::{Project, exact};
 pub use reader::Reader;
 pub use retention::Retention;

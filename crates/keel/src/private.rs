@@ -110,7 +110,7 @@ impl Keel {
         let id = key.fingerprint.project;
         let recover = async {
             // The project may have been restored under another name since.
-            let mut projects = user.projects(Recency::Fresh).await?.into_iter();
+            let mut projects = user.visible_projects(Recency::Fresh).await?.into_iter();
             let now =
                 projects.find(|it| it.id == id && user.pinned_project(&it.name).is_none_or(|pin| pin == id));
             let name = now.map_or(key.name.clone(), |project| project.name);
@@ -134,7 +134,7 @@ impl Keel {
     pub async fn inherit(&self, former: &SecretKey) -> Result<Vec<(String, Result<KeyHolders>)>> {
         let inherit = async {
             let mut results = Vec::new();
-            for project in self.0.user.projects(Recency::Fresh).await? {
+            for project in self.0.user.visible_projects(Recency::Fresh).await? {
                 if let Some(result) = self.inherit_one(&project, former).await.transpose() {
                     results.push((project.name, result));
                 }

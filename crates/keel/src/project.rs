@@ -9,6 +9,8 @@ mod saving;
 mod settings;
 pub(crate) mod sharing;
 mod snapshots;
+pub(crate) mod unlocked;
+pub(crate) mod uploads;
 
 use std::sync::Arc;
 
@@ -270,9 +272,10 @@ impl Project {
             if kind == Kind::Link && live {
                 self.require_spares_its_file(from, to).await?;
             }
+            let guards = self.folder_guards(from).await?;
             let (from, to) = (from.into(), to.into());
             let moves = vec![(Move { from, version, content, to, replaces: latest, path_tag: None }, kind)];
-            Saved::of(user.move_files(self.record.id, moves).await?)
+            Saved::of(user.move_provided(self.record.id, moves, guards, None).await?)
         };
         self.keel.updating(rename).await
     }

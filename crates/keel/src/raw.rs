@@ -55,6 +55,8 @@ pub struct Handle {
     floors: Option<Arc<FloorStore>>,
     next_files: Arc<NextFiles>,
     just_listed: Arc<JustListed>,
+    /// Only a [mover](crate::Keel::as_mover) has any.
+    pub(crate) folder_leases: Option<crate::project::unlocked::FolderLeases>,
 }
 
 /// What all the users of one set of connections share.
@@ -112,6 +114,7 @@ impl Handle {
             floors,
             next_files,
             just_listed,
+            folder_leases: None,
         }
     }
 
@@ -129,6 +132,7 @@ impl Handle {
             floors: None,
             next_files: Arc::default(),
             just_listed: Arc::default(),
+            folder_leases: None,
         }
     }
 

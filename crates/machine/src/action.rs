@@ -95,6 +95,8 @@ pub enum Write {
     KeepRuns(BTreeMap<RingId, RangeInclusive<Time>>),
     /// Says that a member is copying an earlier state of this ring, so that its nodes should stay a little longer.
     HoldNodes(RingId),
+    /// Has the checkpoint that is being stored pause no more, since the next is due or a replay fills the memory.
+    HurryCheckpoint,
     /// Stores a note that the ring's content is whole, once this part's earlier writes are durable. The store voids it
     /// whenever it loses a chunk, and ignores it unless its [losses](crate::Disk::losses) still have this count (rule X10).
     Whole(RingId, Blob, u64),

@@ -50,14 +50,15 @@ pub use dropped::{Branch, Dropped};
 pub use event::{Count, Event, Notice, RefillOrder, Refilled, Snapshot};
 pub use fallback::{Fallback, Jump, chunks_of, is_whole};
 pub use flow::uplink::{BulkLast, Spare, Uplink};
-pub use idle::{IDLE_BLOCK_INTERVAL, idle_block_interval, is_unused};
+pub use idle::{IDLE_BLOCK_INTERVAL, idle_block_interval, is_unused, until_idle_block};
+pub use inbound::queue::Payer;
 pub use job::{Job, JobOutput};
 pub use keel_wire::admin::Space;
 pub use lease::{Lease, Leases, Owner};
 pub use peer::{Link, Peer};
 pub use prefetch::Prefetcher;
 pub use rare_event::RareEvent;
-pub use run::Run;
+pub use run::{Run, Save};
 pub use tcp_feedback::{LinkProbe, TcpFeedback};
 pub use tick::{Tick, TickMeter};
 
@@ -72,6 +73,12 @@ pub trait Machine: Send {
 
     /// When to poll next if no input comes.
     fn deadline(&self) -> Option<Instant>;
+
+    /// Asked before a client's message is taken from the queue. Without room, the account's line waits, and soon its
+    /// connections are not read.
+    fn has_room_for(&mut self, _now: Instant, _payer: Payer, _message: &Message) -> bool {
+        true
+    }
 }
 
 /// Something that happened outside a machine: a message, or the completion of an earlier [`Action`].

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::call::Effect;
 use keel_proof::content::Content;
 use keel_proof::state::State;
-use keel_proof::{Block, Certificate, Height, Key, KeyRange, Outcome};
+use keel_proof::{Block, Certificate, Height, Key, KeyRange, Outcome, Time, VersionNumber};
 
 /// The blocks that one certificate made final, oldest first. They name their content, and do not have it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,15 +24,29 @@ pub struct Save<'a> {
     pub index: usize,
     pub key: &'a Key,
     pub content: Content,
-    outcome: &'a Outcome,
+    /// `None` if the outcome is not known, or names no version.
+    pub number: Option<VersionNumber>,
+    pub time: Time,
 }
 
-impl Save<'_> {
-    /// Whether its version has been erased by this later state, of a ring with this range. Another version may have the same content.
-    pub fn is_erased_in(&self, later: &State, range: &KeyRange) -> bool {
-        let Outcome::Saved(number) = self.outcome else { return false };
-        // A staged change has no number yet.
-        number.0 > 0 && range.contains(self.key) && later.is_erased(self.key, *number) == Ok(true)
+impl<'a> Save<'a> {
+    /// The entry at this place in the block, unless it has no content or is known to have failed.
+    pub fn of(block: &'a Block, index: usize, outcome: Option<Outcome>) -> Option<Self> {
+        let request = &block.batch.entries.get(index)?.signed.request;
+        let content = request.content().filter(|_| outcome.is_none_or(Outcome::is_applied))?;
+        let number = match outcome {
+            Some(Outcome::Saved(number) | Outcome::Applied(Effect::Version { number, .. })) => Some(number),
+            _ => None,
+        };
+        let number = number.filter(|number| number.0 > 0);
+        Some(Self { index, key: &request.key, content, number, time: block.header.time })
+    }
+
+    /// Rule R7: whether the content may have been erased by this later state, of a ring with this range. Another version
+    /// may have the same content. A ring cannot tell of a file that a split has taken from it.
+    pub fn may_be_erased_in(&self, later: &State, range: &KeyRange) -> bool {
+        !range.contains(self.key)
+            || later.may_have_erased(self.key, self.number, self.content, self.time) == Ok(true)
     }
 }
 
@@ -47,12 +62,8 @@ impl Run {
 
     /// The saves of the block at this place in the run.
     pub fn saves(&self, nth: usize) -> impl Iterator<Item = Save<'_>> {
-        let entries = self.blocks[nth].batch.entries.iter().zip(self.outcomes.get(nth).into_iter().flatten());
-        entries.enumerate().filter_map(|(index, (entry, outcome))| {
-            let request = &entry.signed.request;
-            let content = request.content().filter(|_| outcome.is_applied())?;
-            Some(Save { index, key: &request.key, content, outcome })
-        })
+        let outcomes = self.outcomes.get(nth).into_iter().flatten().enumerate();
+        outcomes.filter_map(move |(index, outcome)| Save::of(&self.blocks[nth], index, Some(*outcome)))
     }
 
     /// The part of the run that follows this height. `None` unless it has the very next block.

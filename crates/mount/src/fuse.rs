@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::lock_table::Lock;
 use crate::permissions::Caller;
 use crate::process::{self, Process};
-use crate::tree::{Inode, wall_time};
+use crate::tree::{Endpoint, Inode, wall_time};
 use crate::volume::{Description, Listed, NAME_BYTES, New, Stat, Volume};
 use crate::{Error, Message};
 
@@ -92,7 +92,7 @@ impl Fuse {
         let id = request.request_id();
         self.run(|shared| async move {
             if kind == LockType::Unlock {
-                shared.volume.unlock(inode.0, lock).await;
+                or_reply!(reply, shared, inode, shared.volume.unlock(inode.0, lock).await);
                 return reply.ok();
             }
             let interrupt = waits.then(|| shared.waiting.lock().entry(id).or_default().clone());
@@ -133,7 +133,10 @@ impl Shared {
         Ok(())
     }
 
-    fn attributes(&self, Stat { inode, attributes, size, changed, accessed, is_unlinked }: Stat) -> FileAttr {
+    fn attributes(
+        &self,
+        Stat { inode, attributes, size, changed, accessed, is_unlinked, endpoint }: Stat,
+    ) -> FileAttr {
         let modified = system_time(attributes.modified.unwrap_or(changed));
         FileAttr {
             ino: INodeNo(inode),
@@ -143,7 +146,7 @@ impl Shared {
             mtime: modified,
             ctime: system_time(changed),
             crtime: modified,
-            kind: file_type(attributes.kind),
+            kind: file_type(attributes.kind, endpoint),
             perm: attributes.mode.unwrap_or_default() as u16,
             nlink: u32::from(!is_unlinked),
             uid: self.owner.0,
@@ -335,12 +338,29 @@ impl Filesystem for Fuse {
         reply: ReplyEntry,
     ) {
         let caller = Caller::of(request);
-        let name =
-            or_reply!(reply, if kind == FileType::RegularFile { text(name) } else { Err(Errno::EPERM) });
+        let (name, mode) = (or_reply!(reply, text(name)), bits(mode));
+        let new = match kind {
+            FileType::RegularFile => New::File { mode, is_exclusive: true },
+            FileType::NamedPipe => New::Endpoint { mode, kind: Endpoint::Pipe },
+            FileType::Socket => New::Endpoint { mode, kind: Endpoint::Socket },
+            _ => return reply.error(Errno::EPERM),
+        };
         self.run(|shared| async move {
-            let made =
-                shared.make(caller, parent, &name, New::File { mode: bits(mode), is_exclusive: true }).await;
-            shared.reply_entry(reply, made.inspect(|stat| shared.volume.close(stat.inode, true)));
+            let made = or_reply!(reply, shared.make(caller, parent, &name, new).await);
+            if made.endpoint.is_none() {
+                shared.volume.close(made.inode, true);
+            }
+            shared.reply_entry(reply, Ok(made));
+        });
+    }
+
+    fn link(&self, request: &Request, source: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let caller = Caller::of(request);
+        let name = or_reply!(reply, text(name));
+        self.run(|shared| async move {
+            or_reply!(reply, shared, parent, shared.require_writable(caller, parent.0).await);
+            let made = or_reply!(reply, shared, source, shared.volume.link(source.0, parent.0, &name).await);
+            shared.reply_entry(reply, Ok(made));
         });
     }
 
@@ -679,8 +699,10 @@ impl Filesystem for Fuse {
                 Some(listing) => listing,
                 None => Arc::new(or_reply!(reply, shared, inode, shared.volume.list(inode.0).await)),
             };
-            for (index, Listed { name, inode, kind }) in listing.iter().enumerate().skip(offset as usize) {
-                if reply.add(INodeNo(*inode), index as u64 + 1, file_type(*kind), name) {
+            for (index, Listed { name, inode, kind, endpoint }) in
+                listing.iter().enumerate().skip(offset as usize)
+            {
+                if reply.add(INodeNo(*inode), index as u64 + 1, file_type(*kind, *endpoint), name) {
                     break;
                 }
             }
@@ -731,8 +753,10 @@ fn bits(mode: Mode) -> u32 {
     mode.bits().into()
 }
 
-fn file_type(kind: Kind) -> FileType {
+fn file_type(kind: Kind, endpoint: Option<Endpoint>) -> FileType {
     match kind {
+        _ if endpoint == Some(Endpoint::Pipe) => FileType::NamedPipe,
+        _ if endpoint == Some(Endpoint::Socket) => FileType::Socket,
         Kind::File => FileType::RegularFile,
         Kind::Link => FileType::Symlink,
         Kind::Folder => FileType::Directory,

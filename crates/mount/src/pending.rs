@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keel::exact::Content;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -38,6 +39,8 @@ pub struct Entry {
     pub change: Change,
     pub closes: Closes,
     pub inode: Option<Inode>,
+    /// The bytes of the version that it replaces, if they are known.
+    pub base: Option<Content>,
     /// The number that was set aside when a descriptor was first closed in its present state.
     reserved: Option<u64>,
     /// When its oldest write that no save holds was made.
@@ -326,6 +329,9 @@ impl Pending {
             event => {
                 let entry = self.entry(token);
                 entry.reserved = None;
+                if let Event::Saved { content, .. } = event {
+                    entry.base = Some(content);
+                }
                 entry.early_upload.take_if(|upload| !upload.outlasts(&event));
                 entry.closes.apply(&event, &entry.change);
                 entry.change.apply(event);
@@ -440,6 +446,7 @@ impl Entry {
     fn new(change: Change, since: Duration) -> Self {
         let (inode, due, sending, failures, is_displaced, is_inherited, waiters) = Default::default();
         Self {
+            base: change.contents.source().map(|source| source.content),
             change,
             closes: Closes::default(),
             reserved: None,

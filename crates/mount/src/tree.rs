@@ -67,6 +67,14 @@ pub struct Node {
     pub fetched_at: u64,
     pub is_fetched_ahead: bool,
     pub folder: Option<Box<Folder>>,
+    pub endpoint: Option<Endpoint>,
+}
+
+/// The kernel carries its bytes, so Keel never hears of it. Only this mount has it, and takes it for an empty file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    Pipe,
+    Socket,
 }
 
 pub enum Standing {
@@ -142,6 +150,7 @@ impl Node {
             fetched_at: 0,
             is_fetched_ahead: false,
             folder: (kind == Kind::Folder).then(Box::default),
+            endpoint: None,
         }
     }
 
@@ -155,6 +164,13 @@ impl Node {
     pub fn take_marker(&mut self, marker: Option<Stored>) {
         let Self { attributes, changed, stored, .. } = Self::of_stored(String::new(), marker);
         (self.attributes, self.changed, self.stored) = (attributes, changed, stored);
+    }
+
+    /// Whether this is a later version of its file, with the same bytes.
+    pub fn is_only_described_by(&self, path: &str, theirs: Stored) -> bool {
+        let is_alike = |own: Stored| own.number < theirs.number && own.content == theirs.content;
+        let is_a_file = self.attributes.kind == Kind::File && theirs.attributes.kind == Kind::File;
+        self.path == path && is_a_file && !theirs.is_lost && self.stored.is_some_and(is_alike)
     }
 
     pub fn is_named(&self) -> bool {
@@ -349,7 +365,8 @@ impl Tree {
 }
 
 fn is_unused(node: &Node) -> bool {
-    node.references == 0 && node.opens == 0 && node.token.is_none()
+    let is_only_here = node.token.is_some() || (node.endpoint.is_some() && node.is_named());
+    node.references == 0 && node.opens == 0 && !is_only_here
 }
 
 /// Whether a disk can hold this part of a path. S3 can save others.

@@ -11,6 +11,7 @@ use quick_cache::sync::Cache;
 
 use crate::crypto::batch_verify::{Signed, all_signed, decompress};
 use crate::crypto::keys::ParsedKey;
+use crate::crypto::passed::Passed;
 use crate::{Epoch, Hash, PublicKey, RingId, Ruleset, SecretKey, ServerId, Signature, Work};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,10 +66,6 @@ pub enum Invalid {
     Malformed(&'static str),
 }
 
-/// The share of the cache for checks that have been repeated. The rest holds the newest, which wait for their one repeat.
-/// With the library's 97%, a request that had queued for a tenth of a second was checked again, alone, on the loop.
-const HOT_SHARE: f64 = 0.125;
-
 /// How many keys are kept decompressed for batches, in at most 4 MB.
 const POINTS: usize = 1 << 14;
 
@@ -78,33 +75,26 @@ const KEYS: usize = 1 << 12;
 /// Checks signatures, and remembers those that were good. Clones share that memory.
 #[derive(Clone)]
 pub struct Verifier {
-    good: Arc<Cache<Hash, ()>>,
+    good: Arc<Passed>,
     keys: Arc<Cache<PublicKey, ParsedKey>>,
     points: Arc<Cache<PublicKey, EdwardsPoint>>,
     level: Ruleset,
 }
 
 impl Default for Verifier {
-    /// Remembers a few seconds of a busy server's signatures, in a few megabytes.
     fn default() -> Self {
-        Self::remembering(1 << 16)
+        Self::remembering(Self::USUAL_CHECKS)
     }
 }
 
 impl Verifier {
-    /// A verifier that caches this many checks. Which checks it evicts differs from run to run, and so does the
-    /// [`Work`] of repeating them.
+    /// A few seconds of a busy server's signatures, in 4 MB.
+    pub const USUAL_CHECKS: usize = 7 << 13;
+
+    /// A verifier that remembers at least this many of its latest checks.
     pub fn remembering(checks: usize) -> Self {
-        let mut options = quick_cache::OptionsBuilder::new();
-        options.estimated_items_capacity(checks).weight_capacity(checks as u64);
-        let options = options
-            .hot_allocation(HOT_SHARE)
-            .ghost_allocation(0.0)
-            .build()
-            .expect("both capacities are given");
-        let good = Cache::with_options(options, Default::default(), Default::default(), Default::default());
         Self {
-            good: Arc::new(good),
+            good: Arc::new(Passed::new(checks)),
             keys: Arc::new(Cache::new(KEYS)),
             points: Arc::new(Cache::new(POINTS)),
             level: Ruleset::NEWEST,
@@ -130,12 +120,12 @@ impl Verifier {
     pub(crate) fn signatures(&self, mut claims: Vec<Signed>) -> Result<(), Invalid> {
         let mut subjects = Vec::new();
         claims.retain(|claim| {
-            let unknown = Some(subject(claim)).filter(|subject| self.good.get(subject).is_none());
+            let unknown = Some(subject(claim)).filter(|subject| !self.good.has(subject));
             subjects.extend(unknown);
             unknown.is_some()
         });
         self.check(&claims)?;
-        subjects.into_iter().for_each(|subject| self.good.insert(subject, ()));
+        subjects.into_iter().for_each(|subject| self.good.add(subject));
         Ok(())
     }
 
@@ -157,7 +147,7 @@ impl Verifier {
     /// Signs, and remembers the signature as good: a member's own vote is in most quorums that it checks.
     pub fn sign(&self, key: &SecretKey, digest: &Hash) -> Signature {
         let signature = key.sign(digest);
-        self.good.insert(subject(&(key.public(), *digest, signature)), ());
+        self.good.add(subject(&(key.public(), *digest, signature)));
         signature
     }
 
@@ -167,9 +157,9 @@ impl Verifier {
         subject: Hash,
         check: impl FnOnce() -> Result<(), Invalid>,
     ) -> Result<(), Invalid> {
-        if self.good.get(&subject).is_none() {
+        if !self.good.has(&subject) {
             check()?;
-            self.good.insert(subject, ());
+            self.good.add(subject);
         }
         Ok(())
     }

@@ -67,9 +67,11 @@ class Keel:
         return call[1] if call is not None and call[0] is self else None
 
     @contextlib.contextmanager
-    def _one_call(self, shared_names: Sequence[str] = ()) -> Iterator[None]:
+    def _one_call(self, shared_names: Sequence[str] = (), is_a_move: bool = False) -> Iterator[None]:
         """Within it, only the first read takes a round trip between sites. Both kinds may have `shared_names`."""
         native = self._of_the_call() or self._native.get().for_one_call()
+        if is_a_move:
+            native = native.as_mover()
         paths = [path for name in shared_names for path in (name, f"{name}/")]
         token = _call.set((self, native.keeping_pairs(paths) if paths else native))
         try:

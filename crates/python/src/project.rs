@@ -24,6 +24,20 @@ pub struct Keel(Owned<keel::Keel>);
 #[pyclass(frozen, module = "keel._native")]
 pub struct Project(Owned<Arc<Named>>);
 
+#[pyclass(frozen, module = "keel._native")]
+pub struct FolderLease(Owned<Arc<keel::FolderLease>>);
+
+#[pymethods]
+impl FolderLease {
+    fn end(&self) -> Call {
+        let lease = self.0.clone();
+        Call::new(async move {
+            lease.end().await;
+            Ok(())
+        })
+    }
+}
+
 struct Named {
     keel: keel::Keel,
     name: String,
@@ -61,6 +75,10 @@ impl Keel {
 
     fn keeping_pairs(&self, paths: Vec<String>) -> Self {
         Self(Owned::new(self.0.keeping_pairs(&paths)))
+    }
+
+    fn as_mover(&self) -> Self {
+        Self(Owned::new(self.0.as_mover()))
     }
 
     fn is_secret(&self, start: Vec<u8>) -> Call {
@@ -156,6 +174,24 @@ impl Project {
             Turn::begin(&project, &path).note_removal();
             Ok(saved.version.0)
         }))
+    }
+
+    fn require_unlocked(&self, path: String) -> Call {
+        self.call(async move |project| project.require_unlocked(&path).await)
+    }
+
+    fn remove_moved(&self, path: String, version: u64) -> Call {
+        self.call(async move |project| {
+            let saved = project.remove_moved(&path, VersionNumber(version)).await?;
+            Turn::begin(&project, &path).note_removal();
+            Ok(saved.version.0)
+        })
+    }
+
+    fn lease_to_move(&self, folder: String) -> Call {
+        self.call(async move |project| {
+            Ok(project.lease_to_move(&folder).await?.map(|lease| FolderLease(Owned::new(Arc::new(lease)))))
+        })
     }
 
     fn rename(&self, path: String, to: String, guard: Guard) -> PyResult<Call> {

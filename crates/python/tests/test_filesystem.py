@@ -1,5 +1,6 @@
 """`keel://`, beyond fsspec's own tests, and in the tools that use it."""
 
+import fcntl
 import random
 
 import duckdb
@@ -12,6 +13,7 @@ import pyarrow.dataset
 import pytest
 import xarray
 from harness import MIB, run
+from interfaces import Mount
 
 
 def contents(fs, folder):
@@ -33,6 +35,20 @@ def test_pandas_pyarrow_and_duckdb(fs, name):
     for n in [1, 2]:
         database.sql(f"copy (select {n} as n) to 'keel://{name}/duck.parquet'")
         assert list(pandas.read_parquet(f"keel://{name}/duck.parquet").n) == [n]
+
+
+def test_duckdb_writes_partitions_to_a_new_folder(fs, name):
+    database = duckdb.connect(config={"autoinstall_known_extensions": False, "autoload_known_extensions": False})
+    database.register_filesystem(fs)
+    database.sql(
+        f"copy (select i % 3 k, i from range(30) t(i)) to 'keel://{name}/new' (format parquet, partition_by k)"
+    )
+    assert pyarrow.dataset.dataset(f"{name}/new", filesystem=fs).count_rows() == 30
+    fs.rm(f"{name}/new", recursive=True)
+    fs.mkdir(f"{name}-missing/new")
+    for gone in [f"{name}/new", f"{name}/new/k=0", f"{name}-missing/new"]:
+        with pytest.raises(FileNotFoundError):
+            fs.ls(gone)
 
 
 @pytest.mark.filterwarnings("ignore:Consolidated")
@@ -162,3 +178,22 @@ def test_a_transaction_saves_all_of_a_text_file_that_is_still_open(fs, name):
         file = fs.open(f"{name}/a", "w")
         file.write("all")
     assert fs.cat(f"{name}/a") == b"all"
+
+
+def test_mv_takes_no_file_from_under_a_lock_or_from_beside_one(fs, name, tmp_path):
+    other = f"{name}-other"
+    run("keel", "project", "create", other)
+    files = {"a": b"1", "b": b"2", "z": b"3"}
+    fs.pipe({f"{name}/d/{path}": data for path, data in files.items()})
+    with Mount(tmp_path) as mount:
+        with mount.path(f"{name}/d/b").open() as held:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            for old, new in [("d/b", f"{other}/b"), ("d", f"{other}/e"), ("d", f"{name}/e")]:
+                with pytest.raises(keel.Conflict, match="locked"):
+                    fs.mv(f"{name}/{old}", new, recursive=old == "d")
+            assert contents(fs, name) == {f"d/{path}": data for path, data in files.items()}
+            assert not fs.find(other)
+        mount.unmount(name)
+    fs.mv(f"{name}/d", f"{name}/e", recursive=True)
+    fs.mv(f"{name}/e", f"{other}/e", recursive=True)
+    assert (contents(fs, f"{other}/e"), fs.find(name)) == (files, [])

@@ -18,7 +18,7 @@ use keel_wire::{BLOCK_MEMORY, PUSH_MEMORY};
 
 /// How long blocks are kept: long enough to resend a lost push, or to bring a copied state up to the present.
 const WINDOW: Duration = Duration::from_secs(15);
-const WINDOW_BYTES: usize = 32 << 20;
+const WINDOW_BYTES: usize = 128 << 20;
 
 /// A push grows to `PUSH_BYTES`, and then to the end of its segment. The two limits together must fit in a frame.
 const PUSH_BYTES: usize = 512 << 10;
@@ -107,7 +107,7 @@ impl Chain {
         }
         if !blocks.is_empty() && fits {
             let certificate = (*snapshot.certificate).clone();
-            let held_bytes = blocks.iter().map(|block| block.held_bytes()).sum();
+            let held_bytes = blocks.iter().map(|block| block.memory_bytes()).sum();
             self.window.push_back(Segment {
                 arrived: now,
                 bytes,
@@ -126,7 +126,7 @@ impl Chain {
         self.snapshot = snapshot;
     }
 
-    /// The memory that the recent blocks take. See [`Block::held_bytes`].
+    /// The memory that the recent blocks take. See [`Block::memory_bytes`].
     pub fn block_bytes(&self) -> usize {
         self.window_bytes
     }

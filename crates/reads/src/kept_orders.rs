@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use keel_machine::{Action, Context, Notice};
-use keel_proof::{Directory, Hash, Order, Time};
+use keel_proof::{Directory, Hash, Order, PublicKey, Time};
 use keel_wire::FRAME_BYTES;
 
 /// Room for over 10,000 revocations.
@@ -41,11 +41,17 @@ impl KeptOrders {
         }
     }
 
-    /// The changes of administrators, and then the revocations from this date on, the latest first.
-    pub fn since(&self, directory: &Directory, date: Time) -> Vec<Order> {
+    /// Whether the latest change of administrators names this key. The catalog may have lost it.
+    pub fn appoint(&self, key: &PublicKey) -> bool {
+        let changes = self.0.values().filter_map(|order| Some((order.planned, order.appointed()?.1)));
+        changes.max_by_key(|(date, _)| *date).is_some_and(|(_, appointed)| appointed.keys.contains(key))
+    }
+
+    /// The changes of administrators, and then any revocations from this date on, the latest first.
+    pub fn since(&self, directory: &Directory, date: Option<Time>) -> Vec<Order> {
         let unkept = directory.rotations.values().filter(|it| !self.0.contains_key(&it.digest()));
         let mut orders = Vec::from_iter(self.0.values().chain(unkept));
-        orders.retain(|it| it.appointed().is_some() || it.planned >= date);
+        orders.retain(|it| it.appointed().is_some() || date.is_some_and(|date| it.planned >= date));
         orders.sort_by_key(|it| std::cmp::Reverse((it.appointed().is_some(), it.planned)));
         let (mut shown, mut bytes) = (Vec::new(), 0);
         for order in orders {

@@ -26,7 +26,7 @@ use crate::prefetch::Waiting;
 use crate::prefetch_plan::lookups_for;
 use crate::reservations::Reservations;
 use crate::serve::countersigning::countersign;
-use crate::serve::{ChunkRead, is_enrolled};
+use crate::serve::{ChunkRead, is_enrolled, is_guest_of};
 use crate::topology::Topology;
 
 /// The reads part of a primary or a secondary.
@@ -86,9 +86,9 @@ impl ReadServer {
     }
 
     /// Limits the recent blocks that are kept for children. A child that is further behind needs a state transfer.
-    /// Each ring's blocks that wait to be executed may take a quarter as much.
+    /// Each ring's blocks that wait to be executed may be an eighth as large, as they are encoded.
     pub fn keeping(mut self, block_bytes: usize) -> Self {
-        self.shared.push_bytes = Some(block_bytes / 4);
+        self.shared.push_bytes = Some(block_bytes / 8);
         Self { block_bytes, ..self }
     }
 
@@ -239,8 +239,28 @@ impl ReadServer {
         }
     }
 
+    /// Rule Q13, for what a server holds outside the catalog. An old copy of that will do, since a recovery must ask.
+    fn may_read_catalog(&self, from: Peer, delegation: &Delegation) -> bool {
+        let (context, key) = (&self.topology.context, &delegation.user);
+        let Peer::Client(link) = from else { return false };
+        let catalog = self.mirrors.get(&RingId::CATALOG).and_then(|it| it.served().or(it.unserved()));
+        context.verifier.delegation(context.directory.cluster, &link.key, delegation).is_ok()
+            && (context.directory.runs_the_cluster(key)
+                || self.kept_orders.appoint(key)
+                || catalog.is_some_and(|catalog| is_guest_of(catalog, &context.directory, key) == Ok(false)))
+    }
+
     fn route(&mut self, now: Now, from: Peer, message: ToReads, out: &mut Vec<Action>) {
         let (ring, tag) = match &message {
+            // A ring's register is its copy of the catalog's claims.
+            ToReads::Read(read)
+                if matches!(read.query, Query::Register { .. })
+                    && !self.may_read_catalog(from, &read.delegation) =>
+            {
+                let why =
+                    Declined::Invalid(read.epoch, "only those who may read the catalog may ask that".into());
+                return out.push(Action::Send(from, Message::Reply(read.tag, Reply::Declined(why))));
+            }
             ToReads::Read(read) => (read.ring, Some(read.tag)),
             ToReads::ReadChunk { ring, tag, .. } => (*ring, Some(*tag)),
             // Followers that have lost track of a ring probe every primary, and a recovery may ask every server for
@@ -280,8 +300,9 @@ impl ReadServer {
                 self.kept_orders.keep_revocation(&self.topology.context, order, out);
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
             }
-            ToReads::GetKept(tag, date) => {
-                let orders = self.kept_orders.since(&self.topology.context.directory, *date);
+            ToReads::GetKept(tag, date, delegation) => {
+                let date = self.may_read_catalog(from, delegation).then_some(*date);
+                let orders = self.kept_orders.since(&self.topology.context.directory, date);
                 return out.push(Action::Send(from, Message::Reply(*tag, Reply::KeptOrders(orders))));
             }
             ToReads::Carry { reply_to, update } => {

@@ -72,3 +72,22 @@ def test_a_renewed_certificate_is_used_without_a_restart(user, tmp_path):
         assert shown() == "old"
         new.private_key_pem.write_to_path(key)
         assert shown() == "new"
+
+
+def test_an_owner_sees_abandoned_uploads_and_aborts_them(user, bucket):
+    def keel(*arguments):
+        command = ["keel", "project", *arguments, bucket.name, "--json"]
+        return json.loads(subprocess.check_output(command, env=user.environment))
+
+    bucket.put("file", b"12345")
+    before = keel("show")
+    upload = {"Bucket": bucket.name, "Key": "x"}
+    upload["UploadId"] = bucket.client.create_multipart_upload(**upload)["UploadId"]
+    bucket.client.upload_part(**upload, PartNumber=1, Body=bytes(100_000))
+    shown = keel("show")
+    assert (shown["live_bytes"], shown["uploads"]) == (before["live_bytes"], 1) and shown["upload_bytes"] >= 100_000
+    assert keel("abort-uploads") == {"aborted": 0, "bytes": 0, "left": 1}
+    assert keel("abort-uploads", "--older-than", "0s") == {"aborted": 1, "bytes": shown["upload_bytes"], "left": 0}
+    assert keel("show")["used_bytes"] == before["used_bytes"]
+    with refused("NoSuchUpload"):
+        bucket.client.list_parts(**upload)

@@ -85,9 +85,10 @@ impl Driver {
 
     fn handle_messages(&mut self, mut run: Run) -> Run {
         loop {
-            let Some((payer, message)) = self.queue().next(self.world.clock.instant(), &mut run) else {
-                break;
-            };
+            let (now, inputs) = (self.world.clock.instant(), self.world.parts.get(self.part));
+            let has_room = |payer, message: &_| self.machine.has_room_for(now, payer, message);
+            let next = inputs.and_then(|inputs| inputs.queue.lock().next(now, &mut run, has_room));
+            let Some((payer, message)) = next else { break };
             let took = self.handle(Input::Message(payer.peer, message));
             self.world.charge(payer, took);
             run.took(took);

@@ -8,6 +8,8 @@ mod balancing;
 mod checks;
 mod claims;
 mod clock;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod code_pages;
 mod config;
 mod cores;
 mod driver;

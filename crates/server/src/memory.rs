@@ -4,7 +4,7 @@
 //! they are seldom full together, and the [governor](crate::governor) takes any excess from the store's caches.
 
 use keel_net::Buffers;
-use keel_proof::Role;
+use keel_proof::{Role, Verifier};
 
 const MIB: u64 = 1 << 20;
 
@@ -19,6 +19,9 @@ const CLIENT_BYTES: u64 = 32 * 1024;
 
 /// The approximate memory of one small save's new nodes, until a checkpoint has stored them.
 const UPDATE_BYTES: u64 = 4 * 1024;
+
+/// A server remembers one good signature for each so much memory, of which that takes a hundredth.
+const MEMORY_FOR_A_CHECK: u64 = 8 * 1024;
 
 /// The largest frame that a secondary takes from a client. Clients send it nothing but reads.
 const READ_BYTES: usize = 16 * 1024;
@@ -40,7 +43,7 @@ pub(crate) struct Shares {
     /// For the messages that wait for one part. Servers and clients get this much each, and half as much again for
     /// bulk content.
     pub queue: usize,
-    /// For recent blocks. Their real memory may be up to twice this.
+    /// For recent blocks.
     pub blocks: usize,
     /// For the final blocks that a member keeps for others. They include `blocks`.
     pub final_blocks: usize,
@@ -67,6 +70,11 @@ impl Shares {
     /// For one ring's requests that are not yet certified.
     pub fn requests(&self) -> usize {
         usize::try_from((self.all / 10).max(12 * MIB)).unwrap_or(usize::MAX)
+    }
+
+    /// How many good signatures are remembered.
+    pub fn checks(&self) -> usize {
+        Verifier::USUAL_CHECKS.min((self.all / MEMORY_FOR_A_CHECK) as usize)
     }
 
     pub fn is_small(&self) -> bool {
@@ -102,7 +110,7 @@ impl Shares {
                     store: 24 * part,
                     replies: size(8 * part),
                     queue: size(2 * part),
-                    blocks: size(3 * part),
+                    blocks: size(6 * part),
                     final_blocks: 0,
                     orphans: 0,
                     passes: 0,
@@ -138,7 +146,7 @@ mod tests {
     fn a_secondarys_shares_leave_an_eighth_to_spare() {
         for memory in [BASE + LEAST, 100_000_000, 1 << 30, 1 << 36] {
             let Shares { store, replies, queue, blocks, clients, .. } = Shares::of(memory, Role::Secondary);
-            let all = store + (replies + 3 * queue + 2 * blocks) as u64 + clients as u64 * CLIENT_BYTES;
+            let all = store + (replies + 3 * queue + blocks) as u64 + clients as u64 * CLIENT_BYTES;
             assert!(all <= (memory - BASE) / 8 * 7, "{memory}");
         }
     }

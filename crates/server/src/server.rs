@@ -91,7 +91,7 @@ impl Server {
         network.limit_clients(memory.clients.min(descriptors.clients()), memory.replies);
         let sockets = network.take_sockets().map_err(Error::Thread)?;
 
-        let verifier = Verifier::default().at_level(build);
+        let verifier = Verifier::remembering(memory.checks()).at_level(build);
         let parts = Arc::new(Parts::new(parts(me.role), memory.queue, Arc::clone(sockets.bell())));
         let report = completions(Arc::clone(&parts), stop.clone());
         let (store, recovered) =
@@ -218,6 +218,12 @@ impl Server {
 fn fit_the_process(memory: &Shares) {
     if !memory.huge_pages {
         refuse_huge_pages();
+    }
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    if memory.huge_pages {
+        crate::code_pages::make_huge();
+    } else {
+        crate::code_pages::make_small();
     }
     if memory.is_small() {
         crate::heap::become_frugal();

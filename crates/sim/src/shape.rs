@@ -47,6 +47,8 @@ pub struct Shape {
     pub offload_weight: usize,
     /// The room for each ring's orphans.
     pub orphan_bytes: usize,
+    /// After how many updates a checkpoint is due, at the latest.
+    pub checkpoint_updates: u64,
     /// How many updates may wait for a late checkpoint.
     pub unstored_updates: u64,
     /// How long members keep final blocks on their disks. By default a short absence already calls for a copy.
@@ -79,6 +81,7 @@ impl Shape {
             processors: None,
             offload_weight: keel_consensus::OFFLOAD_WEIGHT,
             orphan_bytes: keel_consensus::ORPHAN_BYTES,
+            checkpoint_updates: u64::MAX,
             unstored_updates: keel_consensus::UNSTORED_UPDATES,
             blocks_kept_for: Duration::ZERO,
             sign_time: Duration::ZERO,

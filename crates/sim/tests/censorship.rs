@@ -31,6 +31,7 @@ fn revoke(censored: bool) -> (Option<Outcome>, Option<Outcome>, u64) {
 
 fn revoke_in(sim: &mut Sim, censored: bool) -> (Option<Outcome>, Option<Outcome>, u64) {
     let (operator, revoked_user, leader) = (sim.auditor(), 1, sim.leader(RING));
+    sim.enrol(operator);
     // As in real life, the administrator has no right in the project.
     let unshare = Op::Share { grants: vec![(key("user", operator as u32).public(), None)] };
     assert!(sim.call(0, Ask::Administer(sim.file(""), unshare)).outcome().is_some());

@@ -20,6 +20,8 @@ const ERASING: Duration = Duration::from_secs(25);
 
 fn cluster() -> Sim {
     let mut sim = Sim::new(1, Shape { spares: vec![SiteId(0)], ..Shape::tolerating(1) }, Detail::Faults);
+    sim.enrol(0);
+    sim.enrol(1);
     sim.run_for(Duration::from_secs(3));
     sim
 }
@@ -104,6 +106,7 @@ fn an_announcement_tells_the_catalog_of_a_members_new_key() {
 #[test]
 fn a_member_that_is_down_has_a_new_key_in_each_epoch_and_votes_when_it_is_back() {
     let mut sim = Sim::new(1, Shape::tolerating(2), Detail::Faults);
+    sim.enrol(1);
     sim.run_for(Duration::from_secs(3));
     let (absent, mut keys) =
         (ServerId(6), Vec::from_iter(sim.committee(CATALOG).members.iter().map(|it| it.voting)));
@@ -376,9 +379,19 @@ fn list(sim: &mut Sim, project: ProjectId) -> keel_client::Certified<Found> {
     found
 }
 
+fn list_the_layout(sim: &mut Sim) -> keel_client::Certified<Found> {
+    let prefix = keel_proof::Key::new(ProjectId::CATALOG, keel_proof::catalog::LAYOUT);
+    let limit = limits::PAGE_ITEMS;
+    let page =
+        keel_proof::Query::List { prefix, from: String::new(), delimiter: None, deleted: false, limit };
+    let told = sim.call(0, Ask::Query(page, Recency::Fresh)).told().cloned();
+    let Some(keel_sim::Told::Found(found, _)) = told else { panic!("the layout is read") };
+    found
+}
+
 /// The directory with a new proof of the layout.
 fn proven_directory(sim: &mut Sim) -> Directory {
-    let (listing, mut directory) = (list(sim, ProjectId::CATALOG), (*sim.directory).clone());
+    let (listing, mut directory) = (list_the_layout(sim), (*sim.directory).clone());
     let pages = vec![(listing.certificate, listing.proof)];
     directory.adopt(ProvenLayout::from_pages(directory.epoch_chain(CATALOG).unwrap(), pages).unwrap().into());
     directory
@@ -460,7 +473,7 @@ fn o5_retired_keys_and_a_liar_do_not_get_a_sound_catalog_recovered() {
     let (first, last) = (sim.committee(CATALOG).clone(), list(&mut sim, ProjectId::CATALOG).certificate);
     let rotations = [rotation(&sim, &[], 0, 1)];
     rotate(&mut sim, &rotations);
-    let (listing, mut directory) = (list(&mut sim, ProjectId::CATALOG), (*sim.directory).clone());
+    let (listing, mut directory) = (list_the_layout(&mut sim), (*sim.directory).clone());
     let chain = directory.trace(&Verifier::default(), CATALOG, &epoch_changes(&mut sim, CATALOG)).unwrap();
     let (real, pages) = (chain.committee().clone(), vec![(listing.certificate, listing.proof)]);
     directory.adopt(ProvenLayout::from_pages(chain, pages).unwrap().into());

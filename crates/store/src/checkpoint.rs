@@ -221,6 +221,9 @@ impl Checkpointer {
             self.stored.checkpoints.insert(ring, checkpoint);
             self.latest.insert(ring, header.clone());
         }
+        if is_periodic {
+            self.nodes.hurry(false);
+        }
         self.commit(batch)
     }
 

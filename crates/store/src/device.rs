@@ -1,10 +1,11 @@
 //! The store's helpers for the file system. Every sync goes through a [`Device`].
 
+use std::cell::RefCell;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use keel_machine::Space;
@@ -102,6 +103,28 @@ pub fn space_under(folder: &Path) -> Option<Space> {
     if let Some(space) = SPACE.get() {
         return Some(space);
     }
+    AMPLE.with_borrow_mut(|ample| {
+        ample.retain(|(.., at)| at.elapsed() < AMPLE_FOR);
+        if let Some((_, space, _)) = ample.iter().find(|(of, ..)| of.as_os_str() == folder.as_os_str()) {
+            return Some(*space);
+        }
+        let space = ask_for_space(folder)?;
+        if space.room() >= AMPLE_BYTES {
+            ample.push((folder.into(), space, Instant::now()));
+        }
+        Some(space)
+    })
+}
+
+/// Each block asks for the space. No disk writes this much in this time, so such a reading is used again meanwhile.
+const AMPLE_BYTES: u64 = 4 << 30;
+const AMPLE_FOR: Duration = Duration::from_millis(100);
+
+thread_local! {
+    static AMPLE: RefCell<Vec<(PathBuf, Space, Instant)>> = RefCell::default();
+}
+
+fn ask_for_space(folder: &Path) -> Option<Space> {
     let disk = rustix::fs::statvfs(folder).ok()?;
     let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
     // Count as `df` does, and leave out the blocks that are reserved for other users.

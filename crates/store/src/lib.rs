@@ -233,6 +233,7 @@ impl Store {
                 return queue.push(Job::Write(write), 0, true);
             }
             Write::NotWhole(ring) => return self.or_fail(kept.marks.void(*ring)),
+            Write::HurryCheckpoint => return self.shared.nodes.hurry(true),
             Write::HoldNodes(ring) => return self.shared.nodes.hold(*ring),
             Write::BeginCopy(epoch_chain) => return self.shared.nodes.begin_copy(epoch_chain),
             Write::Pin(ring, time, pinned) => return kept.with_pins(|pins| pins.pin(*ring, *time, pinned)),

@@ -10,7 +10,8 @@ use keel_client::{Attributes, Error, Kind, Pick, Recency, User};
 use keel_proof::{Condition, Key, Metadata, RequestId};
 
 use crate::database::{
-    Format, INDEX_ENDING, LocalPart, Part, endings, has_whole_pages, save_together, write_together,
+    Format, INDEX_ENDING, LocalPart, Part, endings, has_whole_pages, is_taken_for_adder, save_together,
+    write_together,
 };
 use crate::download::download_in_turn;
 use crate::order::{Commit, Finish, Moment, Place, sequence};
@@ -58,6 +59,14 @@ struct Logs {
     copied: Vec<Transfer>,
     /// The endings of those that only the destination has.
     old: Vec<&'static str>,
+    /// If so, they are emptied and not deleted.
+    may_only_add: bool,
+}
+
+/// Whether a log is there.
+struct Found {
+    is_there: bool,
+    may_only_add: bool,
 }
 
 impl Transfer {
@@ -181,47 +190,56 @@ impl Copier<'_> {
         }
         let Some(database) = transfer.entry()? else { return Ok(None) };
         let Some(format) = Format::of(&database, self.user).await? else { return Ok(None) };
-        let mut old = Vec::new();
+        let mut logs = Logs { database, copied: Vec::new(), old: Vec::new(), may_only_add: false };
         for ending in format.endings.iter().copied().filter(|ending| is_copied(ending).is_none()) {
             let is_there = match transfer {
-                Transfer::Upload(_, to, _) => self.has(&self.user.before_update(), to.key(), ending).await?,
+                Transfer::Upload(_, to, _) => {
+                    let found = self.look_for_log(to, ending).await?;
+                    logs.may_only_add |= found.may_only_add;
+                    found.is_there
+                }
                 Transfer::Download(_, path) => path.with_ending(ending).is_taken(),
             };
             // One that the source has too may be copied by another command.
-            if is_there && !self.has_log(&database, ending).await? {
-                old.push(ending);
+            if is_there && !self.has_log(&logs.database, ending).await? {
+                logs.old.push(ending);
             }
         }
-        if !copies_any && old.is_empty() {
-            return Ok(None);
-        }
-        Ok(Some(Logs { database, copied: Vec::new(), old }))
+        Ok((copies_any || !logs.old.is_empty()).then_some(logs))
     }
 
     async fn has_log(&self, database: &Entry, ending: &str) -> Result<bool> {
         match database {
             Entry::Local(file) => Ok(file.path.with_ending(ending).is_taken()),
-            Entry::Keel(file) => self.has(self.user, file.key.clone(), ending).await,
+            Entry::Keel(file) => Ok(self.has(self.user, file.key.clone(), ending).await? == Some(true)),
             Entry::Implied => Ok(false),
         }
     }
 
     /// A stream may be a database, and brings no log.
     async fn require_no_log(&self, to: &Remote) -> Result<()> {
-        let user = self.user.before_update();
         for ending in endings().filter(|ending| *ending != INDEX_ENDING) {
             let log = || Conflict::OldLog(format!("{}{ending}", to.address));
-            ensure!(!self.has(&user, to.key(), ending).await?, log());
+            ensure!(!self.look_for_log(to, ending).await?.is_there, log());
         }
         Ok(())
     }
 
-    async fn has(&self, user: &User, mut key: Key, ending: &str) -> Result<bool> {
+    async fn look_for_log(&self, database: &Remote, ending: &str) -> Result<Found> {
+        if let Some(is_there) = self.has(&self.user.before_update(), database.key(), ending).await? {
+            return Ok(Found { is_there, may_only_add: false });
+        }
+        let is_there = Box::pin(is_taken_for_adder(self.user, &log_of(database, ending))).await?;
+        Ok(Found { is_there, may_only_add: true })
+    }
+
+    /// `None` if the user may not read that name.
+    async fn has(&self, user: &User, mut key: Key, ending: &str) -> Result<Option<bool>> {
         key.path.push_str(ending);
         match user.stat(&key, Pick::Latest, Recency::Fresh).await {
-            // Whoever may not read can only add, and so replaces no database but her own.
-            Err(Error::Invalid(_) | Error::Denied) => Ok(false),
-            latest => Ok(latest?.value.is_some_and(|version| version.content.is_some())),
+            Err(Error::Denied) => Ok(None),
+            Err(Error::Invalid(_)) => Ok(Some(false)),
+            latest => Ok(Some(latest?.value.is_some_and(|version| version.content.is_some()))),
         }
     }
 
@@ -324,12 +342,9 @@ impl Copier<'_> {
             });
         }
         for ending in &logs.old {
-            let address = database.address.with_path(format!("{}{ending}", database.address.path));
-            parts.push(Part {
-                to: Remote { address, ..*database },
-                condition: Condition::Always,
-                save: None,
-            });
+            let to = log_of(database, ending);
+            let save = if logs.may_only_add { Some(Ready::empty(self.user, &to).await?) } else { None };
+            parts.push(Part { to, condition: Condition::Always, save });
         }
         let saved =
             save_together(self.user, &logs.database, database, &parts, turn, |_| async { Ok(()) }).await?;
@@ -357,6 +372,10 @@ impl Copier<'_> {
         let removed = old.into_iter().map(|log| Done::Local(LocalChange::Deleted, log, Kind::File));
         Ok(Vec::from_iter(copies.into_iter().map(|copy| copy.done).chain(removed)))
     }
+}
+
+fn log_of(database: &Remote, ending: &str) -> Remote {
+    Remote { address: database.address.with_path(format!("{}{ending}", database.address.path)), ..*database }
 }
 
 impl Job {

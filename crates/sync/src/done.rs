@@ -24,6 +24,14 @@ pub enum Done {
 }
 
 impl Done {
+    pub fn is_of_folder(&self) -> bool {
+        match self {
+            Self::Saved(at, _) | Self::Deleted(at, _) | Self::Absent(at) | Self::Exists(at) => at.is_folder(),
+            Self::Wrote { .. } => false,
+            Self::Local(.., kind) => *kind == Kind::Folder,
+        }
+    }
+
     /// The version that was made in Keel, if one was.
     pub(crate) fn saved(&self) -> Option<&Saved> {
         if let Self::Saved(_, saved) | Self::Deleted(_, saved) = self { Some(saved) } else { None }

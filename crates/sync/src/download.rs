@@ -52,7 +52,7 @@ async fn write(
 ) -> Result<LocalEntry> {
     let attributes = attributes_on_disk(file);
     if attributes.kind == Kind::Link {
-        let (target, expect) = tokio::try_join!(file.link_target(user), expect)?;
+        let (target, expect) = tokio::try_join!(Box::pin(file.link_target(user)), expect)?;
         let rule = file.is_anothers_link(user).then(|| links.clone());
         turn.come().await?;
         return on_disk(move || {
@@ -64,7 +64,7 @@ async fn write(
     // A file of one chunk has nothing to resume. Thousands may be in flight, so none holds a file open while it
     // waits.
     if file.content.depth == 0 {
-        let fetch = async { Ok(user.fetch(&file.key, file.content, WHOLE).await?) };
+        let fetch = async { Ok(Box::pin(user.fetch(&file.key, file.content, WHOLE)).await?) };
         let (bytes, expect) = tokio::try_join!(fetch, expect)?;
         if !turn.is_in_line() {
             return on_disk(move || path.publish(fill_draft(&path, &bytes, attributes)?, attributes, expect))
@@ -80,7 +80,7 @@ async fn write(
         // Every later file waits for this step, and a hop to another thread would take longer than the step does.
         return path.publish(draft, attributes, expect);
     }
-    let draft = fetch_draft(user, file, &path).await?;
+    let draft = Box::pin(fetch_draft(user, file, &path)).await?;
     let expect = expect.await?;
     turn.come().await?;
     on_disk(move || path.publish(draft, attributes, expect)).await

@@ -19,7 +19,7 @@ use crate::local::may_change_unseen;
 use crate::{LocalPath, Stored, on_disk};
 
 /// The coarsest tick of a file system's clock. Two writes within one tick can leave the same stamp.
-const TICK_SECONDS: i64 = 2;
+pub(crate) const TICK_SECONDS: i64 = 2;
 
 #[derive(Clone)]
 pub enum Entry {
@@ -43,6 +43,8 @@ pub struct LocalEntry {
     pub(crate) has_other_names: bool,
     /// The bytes that it had with this stamp, if they were read then.
     pub(crate) pinned: Option<Arc<[u8]>>,
+    /// Whether it is from a listing of [one moment](crate::Listing::of_one_moment), so that no later state may go for it.
+    pub(crate) is_of_a_moment: bool,
 }
 
 /// The results of `stat` that change when a local file is written. Every write after a [`write_back`] moves
@@ -280,6 +282,7 @@ impl LocalEntry {
             is_in_memory: false,
             has_other_names: kind == Kind::File && stat.st_nlink > 1,
             pinned: None,
+            is_of_a_moment: false,
         })
     }
 

@@ -30,7 +30,9 @@ pub async fn stage_start(
 ) -> Result<(Staged, State)> {
     if let Some(bytes) = &listed.pinned {
         // Its name may have gone since.
-        _ = write_back(listed.path.to_path()).await;
+        if listed.attributes.kind == Kind::File {
+            _ = write_back(listed.path.to_path()).await;
+        }
         let staged = user.stage(key, md5.watch(&bytes[..])).await?;
         let state = listed.state(staged.content);
         return Ok((staged, state));

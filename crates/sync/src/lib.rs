@@ -28,6 +28,7 @@ mod done;
 mod download;
 mod entry;
 mod exclude;
+mod followed;
 mod growing;
 mod jobs;
 mod likeness;
@@ -46,14 +47,17 @@ pub use address::Remote;
 pub use conflict::{Conflict, Doubt};
 pub use copy::{Copier, Holding, Transfer};
 pub use done::{Copied, Done, LocalChange};
-pub use entry::{Entry, LocalEntry, State};
+pub use entry::{Entry, LocalEntry, Stamp, State};
 pub use exclude::{Excludes, Exclusions};
 pub use jobs::{keel_cause, run_jobs};
 pub use keel::{Address, SCHEME};
 pub use likeness::Lack;
 pub use listing::{Entries, Listing, Unstorable};
-pub use local::{Expect, Kept, LinkRule, LocalPath, OutwardLink, UntrustedLink, inherit_acl, sync_folder};
-pub use pair::{Change, Options, Pair, Plan, Report, Round, Side, Step, Watch};
+pub use local::{
+    Expect, Kept, LinkRule, LocalFolder, LocalPath, Outdated, OutwardLink, UntrustedLink, inherit_acl,
+    sync_folder,
+};
+pub use pair::{Change, Options, Pair, Plan, Report, Round, Side, Step, Watch, Work};
 pub use parts::Parts;
 pub use stored::{Session, Stored};
 pub use turns::Waits;

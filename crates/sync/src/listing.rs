@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, ensure};
-use keel_client::{Kind, User};
+use keel_client::{Error, Kind, Timestamp, User};
 
 use crate::local::Disks;
 use crate::scope::Subtrees;
@@ -20,6 +20,12 @@ pub struct Listing {
     pub excluded: Exclusions,
     /// The local links that lead out of the folder, and were not followed.
     pub outward_links: Vec<OutwardLink>,
+    /// The local names that were left out because their state at the listing's [moment](Self::of_one_moment) is not known.
+    pub later: BTreeSet<String>,
+    /// Those that did not exist then, so that the destination must not have them either.
+    pub(crate) born_later: BTreeSet<String>,
+    /// In a listing of one moment, nothing from before this time is later than that.
+    pub(crate) moment: Option<Timestamp>,
     /// The hidden files of downloads that are under way, or were cut short.
     pub(crate) drafts: Vec<(String, LocalPath)>,
     /// The files that a killed sync had moved aside.
@@ -28,8 +34,15 @@ pub struct Listing {
     pub(crate) kept: Vec<String>,
     /// The file with the key of each secret that was left out.
     pub(crate) keys: Vec<LocalEntry>,
+    /// Some of the excluded files in Keel, each by its own name. Only [`Parts`](crate::Parts) notes them.
+    pub(crate) passed_over: Vec<String>,
     pub(crate) disks: Disks,
 }
+
+/// A listing has been given up, because it would take too much memory.
+#[derive(thiserror::Error, Debug)]
+#[error("the folder has too many names to list at once")]
+pub(crate) struct TooMany;
 
 /// Something local that Keel cannot store. Nothing below it is listed.
 #[derive(thiserror::Error, Debug)]
@@ -58,6 +71,18 @@ impl Unstorable {
 impl Listing {
     pub async fn of_keel(session: Session<'_>, folder: &Remote, excludes: &Excludes) -> Result<Self> {
         Ok(Self::of_stored(session.files_in(folder).await?, folder, excludes))
+    }
+
+    /// As [`Self::of_keel`], for a source. No file in it is later than one that it lacks, in whichever ring.
+    pub async fn of_source_in_keel(
+        session: Session<'_>,
+        folder: &Remote,
+        excludes: &Excludes,
+    ) -> Result<Self> {
+        if !session.can_follow(folder) {
+            return Self::of_keel(session, folder, excludes).await;
+        }
+        Ok(Self::of_stored(session.files_at_one_moment(folder, usize::MAX).await?, folder, excludes))
     }
 
     pub(crate) fn of_stored(
@@ -100,10 +125,10 @@ impl Listing {
         crate::local::respell(top, self, in_keel)
     }
 
-    /// Takes out these secrets of the other side, so that they are left alone on both.
-    pub fn spare(&mut self, secrets: &BTreeSet<String>) {
+    /// Takes out these names that the other side has left out, so that they are left alone on both.
+    pub fn spare(&mut self, names: &BTreeSet<String>) {
         let mut spared = Subtrees::default();
-        secrets.iter().for_each(|name| spared.insert(name));
+        names.iter().for_each(|name| spared.insert(name));
         self.entries.retain(|name, _| !spared.hold(name));
     }
 
@@ -119,9 +144,27 @@ impl Listing {
         Ok(())
     }
 
+    /// Takes in all that another listing has found besides its entries.
+    pub(crate) fn add_findings(&mut self, other: Self) {
+        self.excluded.extend(&other.excluded);
+        self.unstorable.extend(other.unstorable);
+        self.outward_links.extend(other.outward_links);
+        self.drafts.extend(other.drafts);
+        self.asides.extend(other.asides);
+        self.passed_over.extend(other.passed_over);
+    }
+
     /// Whether a file or a folder has this name, which has no slash at its end.
     pub(crate) fn has_name(&self, name: &str) -> bool {
         self.entries.contains_key(name) || self.entries.contains_key(&format!("{name}/"))
+    }
+}
+
+/// `None` if the folder is missing.
+pub fn if_found<T>(listed: Result<T>) -> Result<Option<T>> {
+    match listed {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => Ok(None),
+        listed => listed.map(Some),
     }
 }
 

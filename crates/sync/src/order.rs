@@ -64,6 +64,17 @@ pub struct Commit {
     bulk: Bulk,
 }
 
+/// The start of a [`Moment`], which is small enough to sort millions by.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    pub time: u64,
+    pub tie: u32,
+}
+
+impl Rank {
+    pub const LAST: Self = Self { time: u64::MAX, tie: 0 };
+}
+
 /// The indexes of those that have a moment, in the order in which they go. A folder goes before all that changes in it.
 /// `files` are in the order of their names.
 pub fn sequence<'a>(files: impl Iterator<Item = (&'a str, Option<Moment>)>) -> Vec<usize> {
@@ -83,6 +94,12 @@ pub fn sequence<'a>(files: impl Iterator<Item = (&'a str, Option<Moment>)>) -> V
 }
 
 impl Finish {
+    pub fn rank(self) -> Rank {
+        let seconds = u64::try_from(self.time.seconds).unwrap_or(0);
+        let time = seconds.saturating_mul(1_000_000_000).saturating_add(self.time.nanos.into());
+        Rank { time, tie: self.bulk as u32 }
+    }
+
     pub fn of(file: &LocalEntry) -> Self {
         let time = file.stamp.changed;
         let size = if file.attributes.kind == Kind::Folder { 0 } else { file.stamp.size };
@@ -92,6 +109,10 @@ impl Finish {
 }
 
 impl Commit {
+    pub fn rank(self) -> Rank {
+        Rank { time: self.time.0, tie: self.place.map_or(0, |place| place.try_into().unwrap_or(u32::MAX)) }
+    }
+
     pub fn of(file: &Stored) -> Self {
         Self {
             time: file.time,

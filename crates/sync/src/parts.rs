@@ -4,7 +4,8 @@ use anyhow::Result;
 use keel_client::Lister;
 
 use crate::listing::take_before;
-use crate::local::Walk;
+use crate::local::{Purpose, Walk};
+use crate::pair::MOST_CHANGED;
 use crate::stored::StoredPages;
 use crate::{Address, Entries, Excludes, Listing, LocalPath, Remote, Session};
 
@@ -47,7 +48,24 @@ impl<'a> Parts<'a> {
         excludes: &'a Excludes,
         follows_links: bool,
     ) -> Result<Self> {
-        Ok(Self::of(Source::Local(Box::new(Walk::to_compare(path, in_keel, excludes, follows_links)?))))
+        let walk = Walk::whole(path, in_keel, excludes, follows_links, Purpose::Comparing)?;
+        Ok(Self::of(Source::Local(Box::new(walk))))
+    }
+
+    /// As [`Listing::of_local`].
+    pub(crate) fn of_local(
+        path: &LocalPath,
+        in_keel: &'a Address,
+        excludes: &'a Excludes,
+        follows_links: bool,
+    ) -> Result<Self> {
+        let walk = Walk::whole(path, in_keel, excludes, follows_links, Purpose::Copying)?;
+        Ok(Self::of(Source::Local(Box::new(walk))))
+    }
+
+    /// Reads the first part, which shows whether the folder exists.
+    pub(crate) async fn begun(mut self) -> Result<Self> {
+        self.fill().await.map(|()| self)
     }
 
     fn of(source: Source<'a>) -> Self {
@@ -98,7 +116,13 @@ impl InKeel<'_> {
         if files.is_none() && self.last.is_some() {
             return Ok(None);
         }
-        let mut part = Listing::of_stored(files.unwrap_or_default(), &self.pages.folder, self.excludes);
+        let files = files.unwrap_or_default();
+        let names = files.iter().map(|file| file.address.name_in(&self.pages.folder.address));
+        let room = MOST_CHANGED - self.findings.passed_over.len();
+        self.findings
+            .passed_over
+            .extend(names.filter(|name| self.excludes.cover(name)).take(room).map(Into::into));
+        let mut part = Listing::of_stored(files, &self.pages.folder, self.excludes);
         self.findings.excluded.extend(&part.excluded);
         // Each part implies the folders above its first file again.
         part.entries.retain(|name, _| Some(name) > self.last.as_ref());

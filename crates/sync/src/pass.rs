@@ -19,7 +19,7 @@ use crate::turns::{Line, Need, Staging, Turn, Waits};
 use crate::{Done, Remote, keel_cause, run_jobs};
 
 /// The most jobs in one bundle. Every project of the ring waits while it is published.
-const BUNDLED: usize = 10_000;
+pub const BUNDLED: usize = 10_000;
 
 /// How often a bundle is staged before the pass fails, if others' writes keep ending it.
 const TRIES: u32 = 7;
@@ -138,7 +138,8 @@ impl<W: Worker> Pass<'_, W> {
         repeats: &Cell<usize>,
     ) -> Result<Changes<W::Note>> {
         (turn.is_one_request, turn.need) = (job.is_one_request, job.need);
-        let result = turn.run(self.worker.work(&job.task, &turn)).await;
+        // A job's state is large, and would be copied at each level that wraps it.
+        let result = turn.run(Box::pin(self.worker.work(&job.task, &turn))).await;
         match repeats.get() {
             0 => (self.on_job)(),
             left => repeats.set(left - 1),
@@ -156,11 +157,7 @@ impl<W: Worker> Pass<'_, W> {
         let Some((bundle, folder)) = folder.and_then(|it| self.user.bundle(&it.key()).zip(Some(it))) else {
             return Tried::Unfit;
         };
-        let staging = Arc::new(Staging {
-            stager: bundle.stager(),
-            sent: Sender::new(0),
-            is_stopped: Sender::new(false),
-        });
+        let staging = Staging::of(&bundle);
         let (mut results, early) = self.stage(&bundle, &staging, jobs, repeats).await;
         let is_stopped = *staging.is_stopped.borrow() || results.len() < jobs.len();
         let staged = results.iter().flatten().flatten().filter(|(done, _)| done.saved().is_some()).count();

@@ -14,6 +14,7 @@ use keel_proof::{
     VersionNumber,
 };
 
+use crate::listing::TooMany;
 use crate::{Address, Remote, State};
 
 /// The longest target of a link that Linux allows.
@@ -56,12 +57,24 @@ impl Session<'_> {
         Ok(self.profile.remember(self.user)?)
     }
 
+    /// Whether this folder has a feed that tells all that a listing would.
+    pub(crate) fn can_follow(&self, folder: &Remote) -> bool {
+        let is_present = !folder.address.is_earlier() && LeftBehind::parse(&folder.address.project).is_none();
+        is_present && self.recency == Recency::Fresh
+    }
+
     /// Every file, link and folder marker in a folder and below it. A folder with none of these does not exist.
     pub async fn files_in(&self, folder: &Remote) -> Result<Vec<Stored>> {
+        self.files_up_to(folder, usize::MAX).await
+    }
+
+    /// As [`Self::files_in`], or [`TooMany`].
+    pub(crate) async fn files_up_to(&self, folder: &Remote, most: usize) -> Result<Vec<Stored>> {
         let mut pages = StoredPages::open(*self, folder).await?;
         let mut files = Vec::new();
-        while let Some(more) = pages.next_of(usize::MAX).await? {
+        while let Some(more) = pages.next_of(most.saturating_add(1)).await? {
             files.extend(more);
+            ensure!(files.len() <= most, TooMany);
         }
         Ok(files)
     }

@@ -13,7 +13,7 @@ use tokio::sync::watch::{Receiver, Sender};
 use tokio::task::coop::unconstrained;
 
 use crate::growing::Changed;
-use crate::keel_cause;
+use crate::{Outdated, keel_cause};
 
 /// How many jobs may hold a small file's draft open while they wait.
 const NEAR: usize = 128;
@@ -118,6 +118,12 @@ impl Line {
     }
 }
 
+impl Staging {
+    pub fn of(bundle: &keel_client::Bundle) -> Arc<Self> {
+        Arc::new(Self { stager: bundle.stager(), sent: Sender::new(0), is_stopped: Sender::new(false) })
+    }
+}
+
 impl Turn {
     /// For a job that waits for no other.
     pub fn at_once() -> Self {
@@ -132,6 +138,11 @@ impl Turn {
             bundle: None,
             has_sent: AtomicBool::new(false),
         }
+    }
+
+    /// The same place, for a job whose turn has come, and which makes a bundle of its own.
+    pub fn in_bundle(&self, bundle: &Arc<Staging>) -> Self {
+        Self { place: self.place, bundle: Some(Arc::clone(bundle)), ..Self::at_once() }
     }
 
     /// Runs the job. ⚠ After one that fails and may succeed later, no later one takes effect.
@@ -259,8 +270,7 @@ impl Turn {
 
 impl Need {
     fn covers(self, error: &anyhow::Error) -> bool {
-        let cause = error.chain().find_map(|cause| cause.downcast_ref::<std::io::Error>());
-        let has_gone = cause.is_some_and(|cause| cause.kind() == ErrorKind::NotFound);
+        let has_gone = has_gone(error);
         match self {
             Self::None => false,
             Self::Always => !has_gone,
@@ -268,6 +278,11 @@ impl Need {
             Self::UnlessThere => !has_gone && !matches!(keel_cause(error), Some(Error::Conflict { .. })),
         }
     }
+}
+
+pub fn has_gone(error: &anyhow::Error) -> bool {
+    let cause = error.chain().find_map(|cause| cause.downcast_ref::<std::io::Error>());
+    cause.is_some_and(|cause| cause.kind() == ErrorKind::NotFound)
 }
 
 async fn passed(turn: &Option<Receiver<Progress>>) -> Result<(), Waits> {
@@ -302,6 +317,6 @@ pub fn holds_back(error: &anyhow::Error) -> bool {
     match keel_cause(error) {
         Some(Error::BytesLost(_) | Error::Privacy(_)) => false,
         Some(error) => matches!(error.class(), Class::Unavailable | Class::Denied | Class::Unverified),
-        None => error.is::<Waits>(),
+        None => error.is::<Waits>() || error.is::<Outdated>(),
     }
 }

@@ -14,8 +14,8 @@ use tokio::io::AsyncRead;
 use crate::database::has_log;
 use crate::entry::{is_at_rest, write_back};
 use crate::growing::{Changed, look_again, stage_start};
-use crate::turns::Turn;
-use crate::{Copied, Done, Entry, LocalEntry, Remote, State, Stored, on_disk};
+use crate::turns::{Turn, has_gone};
+use crate::{Copied, Done, Entry, LocalEntry, Outdated, Remote, State, Stored, on_disk};
 
 pub enum Source {
     /// An entry that was found in a folder. A link is saved as a link.
@@ -53,6 +53,18 @@ impl Source {
 
     /// Reads and stages the whole source, and returns what it held. Nothing is saved yet.
     async fn stage(&self, user: &User, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
+        let staged = self.stage_as_it_is(user, key, md5).await;
+        let Self::Local(listed @ LocalEntry { is_of_a_moment: true, pinned: None, .. }) = self else {
+            return staged;
+        };
+        match staged {
+            Err(error) if has_gone(&error) => Err(Outdated.into()),
+            Err(error) if error.is::<Changed>() && !listed.may_be_sent_newer() => Err(Outdated.into()),
+            staged => staged,
+        }
+    }
+
+    async fn stage_as_it_is(&self, user: &User, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
         if let Self::Local(listed) | Self::Growing(listed) = self
             && listed.attributes.kind == Kind::File
         {
@@ -60,6 +72,9 @@ impl Source {
         }
         let (staged, attributes) = match self {
             Self::Growing(listed) if listed.attributes.kind == Kind::File => {
+                return stage_start(user, key, listed, md5).await;
+            }
+            Self::Local(listed) if listed.pinned.is_some() => {
                 return stage_start(user, key, listed, md5).await;
             }
             Self::Local(listed) | Self::Growing(listed) => return stage_local(user, key, listed, md5).await,
@@ -107,6 +122,13 @@ pub async fn upload(
     Ok(ready.copied(saved))
 }
 
+/// What a conflict tells of a name's latest version.
+#[derive(Clone, Copy)]
+pub(crate) struct Latest {
+    pub number: VersionNumber,
+    pub is_live: bool,
+}
+
 /// A source that has been read and staged.
 pub(crate) struct Ready {
     to: Remote,
@@ -146,8 +168,29 @@ impl Ready {
         Ok(Self { to: to.clone(), staged, metadata, source: state, attributes })
     }
 
+    pub async fn empty(user: &User, to: &Remote) -> Result<Self> {
+        let nothing = Source::Stream(|| Box::new(tokio::io::empty()));
+        Self::of(user, &nothing, to, &Metadata::new(), Attributes::bare(Kind::File)).await
+    }
+
     pub fn size(&self) -> u64 {
         self.staged.content.size
+    }
+
+    pub fn content(&self) -> keel_proof::content::Content {
+        self.staged.content
+    }
+
+    /// Sends a save whose condition cannot hold, which is how whoever may only add looks at a name. It also brings the ring
+    /// any of these bytes that it has lost.
+    pub async fn probe(&self, user: &User) -> Result<Latest> {
+        let never = Condition::Version(VersionNumber(u64::MAX));
+        let update = user.prepare_staged(&self.to.key(), self.staged.clone(), never, Metadata::new()).await?;
+        match user.submit(&update).await.map_err(Error::without_ticket)?.saved() {
+            Err(Error::Conflict { latest, live }) => Ok(Latest { number: latest, is_live: live }),
+            Err(error) => Err(error.into()),
+            Ok(_) => anyhow::bail!("the ring made a save whose condition did not hold"),
+        }
     }
 
     /// Saves it in its turn, and calls `note` before each request is sent. `None` is a folder that needs no marker.
@@ -205,6 +248,9 @@ async fn stage_local(user: &User, key: &Key, listed: &LocalEntry, md5: &mut Md5)
         Kind::Folder => (listed.clone(), user.stage(key, tokio::io::empty()).await?),
         kind => {
             let mut before = look().await?;
+            // ⚠ A later state may tell of files that the listing lacks.
+            let is_as_listed = before.stamp.is_like(listed.stamp);
+            ensure!(is_as_listed || !listed.is_of_a_moment || listed.may_be_sent_newer(), Changed);
             let staged = match kind {
                 Kind::Link => user.stage(key, md5.watch(&before.read_link()?[..])).await?,
                 _ => {

@@ -203,8 +203,8 @@ class Uploads {
   async #save(upload, isRetry = false) {
     // Whoever may only add can ask nothing, and replaces nothing.
     if (!this.#panel.dataset.latest) {
-      const { words, version } = await this.#send(upload);
-      if (!version) throw new Error(words);
+      const { status, words } = await this.#send(upload);
+      if (status !== 200) throw new Error(words);
       return words;
     }
     const path = this.#panel.dataset.folder + hex(upload.path);

@@ -191,6 +191,12 @@ impl Receipt {
         let words = format!("Saved as version {}. Signed by {signers}.", saved.version);
         Self { status: 200, words, version: Some(saved.version.0.to_string()) }
     }
+
+    /// It has no number, which would tell whether the name had a file before (rule W29).
+    pub fn for_a_drop_box(keel: &Keel, saved: &Saved) -> Self {
+        let signers = pages::signers(keel, &saved.certificate).join(", ");
+        Self { status: 200, words: format!("Saved. Signed by {signers}."), version: None }
+    }
 }
 
 impl From<Failure> for Receipt {

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Weak};
 
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::{Body, HttpBody};
 use axum::extract::{Query, Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
@@ -47,8 +47,6 @@ struct Visits {
     turns: Mutex<HashMap<PublicKey, Weak<Turns>>>,
     /// For finding out whether a link works, which anyone can ask.
     checks: Queues,
-    /// Whoever has this can read the catalog, so only a link that works gets it.
-    cluster_file: Bytes,
 }
 
 #[derive(Deserialize)]
@@ -77,7 +75,6 @@ struct Visitor<'a> {
 pub fn routes(host: &Host) -> Router {
     let keel = Keel::from(host.handle.clone());
     let visits = Visits {
-        cluster_file: keel.directory().directory_file().to_text().into(),
         keel,
         budget: host.budget.for_another(),
         all_open: Semaphore::new(ALL_OPEN).into(),
@@ -135,6 +132,16 @@ impl Visits {
         Ok(bounds::holding(open, Box::pin(visitor.answer(&request, &asked, body)).await?))
     }
 
+    /// It has the servers' addresses, so only a link that works gets it. ⚠ A layout that was proved under earlier rules
+    /// would show other records of the catalog (rule Q13).
+    async fn cluster_file(&self) -> Result<Response> {
+        let client = self.host.handle.user.client();
+        client.refresh_layout().await.map_err(keel::Error::from)?;
+        let mut file = client.directory().directory_file();
+        file.layouts = Vec::from_iter(file.layouts.pop());
+        Ok(file.to_text().into_response())
+    }
+
     fn turns_of(&self, link: PublicKey) -> Arc<Turns> {
         let mut all = self.turns.lock();
         all.retain(|_, turns| turns.strong_count() > 0);
@@ -151,7 +158,7 @@ impl Visitor<'_> {
         match request.method {
             Method::PUT => self.take(body, &request.headers).await,
             Method::POST if is_from_a_browser(&request.headers) => self.take_many(body).await,
-            Method::GET if asked.cluster.is_some() => Ok(self.visits.cluster_file.clone().into_response()),
+            Method::GET if asked.cluster.is_some() => self.visits.cluster_file().await,
             Method::GET | Method::HEAD if self.grant.right == Right::Add => self.show_box(wants_a_page).await,
             Method::GET | Method::HEAD if !self.grant.covers_all_of(&self.grant.folder) => {
                 self.show_its_file(&request.headers, wants_a_page).await
@@ -261,7 +268,7 @@ impl Visitor<'_> {
         }
         let _room = uploads::room_for(body.size_hint().upper(), &self.turns, &self.visits.budget).await;
         let bytes = uploads::at_most(body, bytes_left);
-        let receipt = Receipt::of(
+        let receipt = Receipt::for_a_drop_box(
             &self.visits.keel,
             &as_dropped(self.project.write_from(&self.path(), bytes, Condition::Absent).await)?,
         );
@@ -280,7 +287,7 @@ impl Visitor<'_> {
             match as_dropped(
                 Box::pin(self.project.write_from(&path, &file.bytes[..], Condition::Absent)).await,
             ) {
-                Ok(saved) => Receipt::of(&self.visits.keel, &saved),
+                Ok(saved) => Receipt::for_a_drop_box(&self.visits.keel, &saved),
                 Err(failure) => failure.into(),
             }
         });

@@ -10,6 +10,7 @@ import zipfile
 from urllib.parse import urlsplit
 
 import pytest
+from harness import eventually
 from selenium.webdriver import Keys
 from test_mishaps import listed, names, visit
 
@@ -120,6 +121,13 @@ def test_slow_senders_keep_no_other_out_of_a_drop_box(link):
         assert not select.select(sockets, [], [], 0)[0]
 
 
+def test_a_drop_boxs_receipt_is_the_same_for_a_name_that_was_deleted(link):
+    url = link("open/", "--right", "add")
+    for name in ["gone", "never"]:
+        status, receipt = curl("-T", "-", url + name, stdin=b"x")
+        assert status == 200 and receipt.startswith(b"Saved. Signed by "), receipt
+
+
 def test_a_drop_box_has_the_room_of_its_own_ring(cluster, project, link):
     cluster.keel("admin", "split", "--at", f"{project}/p", "--yes")
     url = link("secret/", "--right", "add", "--limit", "1MB")
@@ -179,6 +187,7 @@ def test_a_guest_works_in_the_folder_that_was_shared_with_her(cluster, browser, 
 
     browser.get(owners_page)
     browser.press("End the access to open/")
-    browser.shows("/secret/", "table")
+    # The page from before the click shows both, and the form's answer would replace the next page.
+    eventually("one folder alone", lambda: "/secret/" in (shown := browser.text("table")) and "/open/" not in shown)
     browser.get(guests_page.replace("opener", "open/newer"))
     browser.shows("Not allowed")

@@ -67,8 +67,9 @@ pub enum ToReads {
     ShowLayout(Box<keel_proof::LayoutProof>),
     /// From an operator: keep this revocation (rule O5). Answered as `GetStatus` is.
     Keep(Tag, Box<keel_proof::Order>),
-    /// From an operator: show the changes of administrators that you have kept, and the revocations from this date on.
-    GetKept(Tag, Time),
+    /// From an operator: show the changes of administrators that you have kept, and the revocations from this date on. Those
+    /// name people, so they are only for whoever may read the catalog.
+    GetKept(Tag, Time, Delegation),
     /// From a client whose connections to the members are not open yet: take this update to them (rule L13).
     Carry {
         reply_to: ReplyTo,

@@ -1,8 +1,8 @@
 //! `cargo xtask check`: all that must pass before a merge.
 //!
-//! It has two halves, and the steps of each run side by side. First come the build, the linters, the models and the
-//! tools' installation, which can use every core. Then come the tests, among which nextest shares the cores as
-//! `.config/nextest.toml` says. Nothing is compiled meanwhile, since a starved cluster misses its deadlines.
+//! The build comes first, and then the tests, among which nextest shares the cores as `.config/nextest.toml` says.
+//! A starved cluster misses its deadlines, but most clusters wait more than they work. So whatever only computes runs
+//! beside both at the lowest priority, on the cores that they leave: the linters, the models and the simulator.
 
 use std::path::Path;
 use std::process::Command;
@@ -31,28 +31,38 @@ type Step<'a> = (&'a str, &'a (dyn Fn() -> Result<()> + Sync));
 pub fn check() -> Result<()> {
     let began = Instant::now();
     system::require(&PROGRAMS)?;
-    let [build, nextest, python_tools, others @ ..] = side_by_side([
-        ("the build", &build_all),
-        ("installing nextest", &|| tools::install_crate(NEXTEST).map(drop)),
-        ("installing the Python tools", &install_python_tools),
-        ("clippy", &clippy),
+    let results = side_by_side([
+        ("the build and the tests", &build_and_test),
+        ("clippy", &|| on_spare_cores(clippy)),
         ("rustfmt", &|| cargo("fmt --all --check", &[])),
         ("the other linters", &|| lint::check(false)),
         ("the shared features", &features::check),
-        ("the models", &spec::check_models),
+        ("the models", &|| on_spare_cores(spec::check_models)),
         ("the alerts", &test_alerts),
     ]);
-    if let Err(error) = all_of([build, nextest, python_tools]) {
-        return all_of(others.into_iter().chain([Err(error)]));
-    }
+    eprintln!("the check took {} s", began.elapsed().as_secs());
+    all_of(results)
+}
+
+fn build_and_test() -> Result<()> {
+    all_of(side_by_side([
+        ("the build", &build_all),
+        ("installing nextest", &|| tools::install_crate(NEXTEST).map(drop)),
+        ("installing the Python tools", &install_python_tools),
+    ]))?;
     // Without this, the syncs of the tests' servers would wait behind the gigabytes that the build has just written.
     run(&mut Command::new("sync"))?;
-    let tests = side_by_side([
-        ("the doctests", &|| cargo("test --workspace --locked --doc --quiet", &[])),
-        ("the tests", &run_tests),
-    ]);
-    eprintln!("the check took {} s", began.elapsed().as_secs());
-    all_of(others.into_iter().chain(tests))
+    all_of(side_by_side([
+        ("the doctests", &|| on_spare_cores(|| cargo("test --workspace --locked --doc --quiet", &[]))),
+        ("the simulator's tests", &|| on_spare_cores(test_the_simulator)),
+        ("the other tests", &test_the_rest),
+    ]))
+}
+
+/// Lowers this thread's priority for good. On Linux that spares the other threads, and passes to what it starts.
+fn on_spare_cores(step: impl FnOnce() -> Result<()>) -> Result<()> {
+    rustix::process::nice(19)?;
+    step()
 }
 
 /// Runs every step to its end, whichever fail.
@@ -105,9 +115,19 @@ fn install_python_tools() -> Result<()> {
     Ok(())
 }
 
-fn run_tests() -> Result<()> {
+fn nextest() -> Result<Command> {
     let mut nextest = Command::new(tools::install_crate(NEXTEST)?.join("cargo-nextest"));
-    nextest.args("nextest run --workspace --locked --cargo-quiet --".split(' '));
+    nextest.args("nextest run --workspace --locked --cargo-quiet".split(' '));
+    Ok(nextest)
+}
+
+fn test_the_simulator() -> Result<()> {
+    run(nextest()?.args(["--profile", "simulator", "--filterset", "package(keel-sim)"]))
+}
+
+fn test_the_rest() -> Result<()> {
+    let mut nextest = nextest()?;
+    nextest.args(["--filterset", "not package(keel-sim)", "--"]);
     if !system::is_root() {
         eprintln!("NOT RUN, since it needs root: `cargo xtask promises`, which cuts the power of real disks");
         nextest.args(["--skip", "the_promises_hold_under_faults"]);

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{join3, join4};
 use keel_client::{Client, Error, Pick, Recency, User};
-use keel_proof::{Key, Op, ProjectId, RingId, ServerId, Time, Verifier};
+use keel_proof::{Key, Op, RingId, ServerId, Time, Verifier};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -237,9 +237,9 @@ impl Report {
     }
 }
 
-/// The key that test reads ask for. Any key will do, since an absent key gets a proof too.
+/// The key that test reads ask for. Anyone may ask for it.
 fn test_key() -> Key {
-    Key::new(ProjectId::CATALOG, "test")
+    keel_proof::catalog::administrators_key()
 }
 
 fn add(total: &mut Lies, more: Lies) {

@@ -364,7 +364,8 @@ impl<T: Transport> Operator<T> {
             }
             self.transport.pause(POLL).await;
         }
-        Err(Error::Stuck { ring: committee.ring, what: "a member to answer a read".into() })
+        let what = "a member to answer a read, which needs an enrolled user's or an administrator's key";
+        Err(Error::Stuck { ring: committee.ring, what: what.into() })
     }
 }
 

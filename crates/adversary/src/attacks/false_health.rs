@@ -1,9 +1,10 @@
-//! Lies about who is fit to lead (rules L11 and L12).
+//! Lies about who is fit to lead (rules L11, L12 and L14).
 
 use keel_machine::Peer;
 use keel_proof::View;
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::Reply;
 
 use super::messages::between_members;
@@ -13,6 +14,7 @@ use crate::ctx::{Behaviour, Ctx};
 pub(super) struct FeignHealth;
 
 /// Claims to be as late as can be, doubts every leader in favour of itself, and tells clients that theirs is replaced.
+/// It sends its readers and secondaries away, too.
 pub(super) struct FeignSickness;
 
 impl Behaviour for FeignHealth {
@@ -32,6 +34,15 @@ impl Behaviour for FeignSickness {
     fn incoming(&mut self, ctx: &mut Ctx, from: Peer, message: Message) -> Option<Message> {
         if let Message::Consensus(ToConsensus::Submit { reply_to, .. }) = &message {
             (0..3).for_each(|_| ctx.send(from, Message::Reply(reply_to.tag, Reply::LeaderReplaced)));
+        }
+        match &message {
+            Message::Reads(ToReads::Read(read)) => {
+                ctx.send(from, Message::Reply(read.tag, Reply::Crowded(read.ring)));
+            }
+            &Message::Reads(ToReads::Mirror { ring, .. }) => {
+                ctx.send(from, Message::Reads(ToReads::Mirror { ring, message: ToMirror::Farewell }));
+            }
+            _ => {}
         }
         Some(message)
     }

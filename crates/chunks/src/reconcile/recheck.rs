@@ -96,7 +96,9 @@ fn read(disk: &dyn Disk, latest: &Snapshot, from: (Height, Hash), to: Height) ->
             piece.reached = (block.header.height, block.header.hash());
             for save in run.saves(nth) {
                 let root = ChunkId { project: save.key.project, hash: save.content.root };
-                if !disk.keeps(&root) && save.is_erased_in(&latest.state, &latest.certificate.header.range) {
+                if !disk.keeps(&root)
+                    && save.may_be_erased_in(&latest.state, &latest.certificate.header.range)
+                {
                     return None;
                 }
                 piece.contents.push((root.project, save.content));

@@ -1,9 +1,9 @@
-//! Rules W28 and W29, through the commands.
+//! Rules W28, W29 and Q13, through the commands.
 
 use std::time::Duration;
 
-use keel_client::{Pick, Recency};
-use keel_proof::Key;
+use keel_client::{Error, Pick, Recency, User};
+use keel_proof::{Document, Key, ProjectId, Right, SaveProof, SecretKey, catalog};
 use serde_json::Value;
 
 use crate::harness::{Cluster, eventually};
@@ -136,4 +136,124 @@ fn w28_w29_a_guest_and_a_link_reach_one_folder_and_nothing_else() {
     assert_eq!(status("reader keel cat keel://demo/m/sub/z"), "6\n");
     guest.fails(&format!("link open {} again", to_read.trim()), 3, "was withdrawn");
     assert!(!guest.path("again").exists());
+}
+
+/// LH3.
+#[test]
+fn q12_a_guests_own_right_comes_with_no_proof_of_anyone_elses() {
+    let cluster = Cluster::start();
+    let owner = Shell::new(&cluster);
+    let guests = [7, 8].map(|seed| Shell::with_key(&cluster, &SecretKey::from_seed([seed; 32])));
+    let rights = [("read", Right::Guest), ("add", Right::Add)];
+    for (guest, (name, _)) in guests.iter().zip(rights) {
+        owner.run(&format!("share keel://demo/in/ {} --right {name}", guest.profile.key().public()));
+    }
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let owner = owner.profile.connect().unwrap();
+        let project = owner.client().project("demo").await.unwrap().id;
+        let names_the_owner = |proof| keel_proof::encode(&proof).windows(32).any(|it| it == owner.key().0);
+        assert!(names_the_owner(owner.prove_right(project).await.unwrap().proof));
+        for (guest, (_, right)) in guests.iter().zip(rights) {
+            let guest = guest.profile.connect().unwrap();
+            assert!(!names_the_owner(guest.prove_right(project).await.unwrap().proof));
+            let standing = guest.standing(&Key::new(project, ""), Recency::Fresh).await.unwrap();
+            assert_eq!(standing.value.unwrap().right, right);
+            assert!(!names_the_owner(standing.proof));
+            assert_eq!(guest.right_of(guest.key(), project, Recency::Fresh).await.unwrap(), Some(right));
+        }
+    });
+}
+
+/// The results and the proofs of these lookups in the catalog.
+async fn shown_to(user: &User, paths: &[&str]) -> Vec<u8> {
+    let mut shown = Vec::new();
+    for path in paths {
+        let key = Key::new(ProjectId::CATALOG, *path);
+        let found = user.stat(&key, Pick::Latest, Recency::Fresh).await.unwrap();
+        shown.extend(keel_proof::encode(&(&found.value, &found.proof)));
+    }
+    shown
+}
+
+/// GS10.
+#[test]
+fn q13_a_key_that_is_not_enrolled_lists_nobody_and_no_proof_shows_her_a_name() {
+    let cluster = Cluster::start();
+    let owner = Shell::new(&cluster);
+    let guest = Shell::stranger(&cluster);
+    let [her_key, owners_key] = [&guest, &owner].map(|shell| shell.profile.key().public());
+    owner.script(&format!(
+        "keel project create hush-project; keel admin invite hush-invitee --yes
+         keel admin group hush-group --manager {owners_key} --yes
+         keel share demo {her_key} --until 1d"
+    ));
+    guest.script(
+        "keel certificate export keel://demo/hello.txt hello.keel; keel certificate check hello.keel",
+    );
+    assert_eq!(guest.json("project ls", "name"), ["demo"]);
+    guest.fails("group ls", 6, "only an enrolled user");
+
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let [owner, guest] = [&owner, &guest].map(|shell| shell.profile.connect().unwrap());
+        let demo = owner.client().project("demo").await.unwrap();
+        let group = owner.group("hush-group").await.unwrap().key();
+        for (user, is_shown) in [(&owner, true), (&guest, false)] {
+            let fresh = Recency::Fresh;
+            let answers = [
+                user.projects(fresh).await.map(drop),
+                user.client().users(fresh).await.map(drop),
+                user.groups(fresh).await.map(drop),
+                user.memberships(None, fresh).await.map(drop),
+                user.open_invitations(fresh).await.map(drop),
+                user.invitation("hush-invitee").await.map(drop),
+                user.record(catalog::group_key(&group), fresh).await.map(drop),
+                user.history(&catalog::user_key(&owners_key), None, 9, fresh).await.map(drop),
+                user.has_news_for_a_new_ring().await.map(drop),
+            ];
+            for (index, answer) in answers.iter().enumerate() {
+                let is_right =
+                    if is_shown { answer.is_ok() } else { matches!(answer, Err(Error::NotEnrolled)) };
+                assert!(is_right, "{index}: {answer:?}");
+            }
+            let hasty = user.with_patience(Duration::from_secs(3));
+            assert_eq!(hasty.registered_claims(&Key::new(demo.id, "")).await.is_ok(), is_shown);
+        }
+
+        let whose = catalog::user_key(&owners_key).path;
+        let paths =
+            ["projects/demo", "projects/i", "layout/administrators", "layout/z", &whose, "defaults/private"];
+        let has_a_secret = |bytes: &[u8]| bytes.windows(4).any(|it| it == b"hush");
+        assert!(has_a_secret(&shown_to(&owner, &paths).await));
+        assert!(!has_a_secret(&shown_to(&guest, &paths).await));
+        let directory = guest.fresh_directory().await.unwrap();
+        assert!(!directory.layouts().is_empty());
+        assert!(!has_a_secret(&keel_proof::encode(&directory.directory_file())));
+    });
+    let certificate = SaveProof::from_text(&guest.read("hello.keel").unwrap()).unwrap();
+    assert!(!keel_proof::encode(&certificate).windows(4).any(|it| it == b"hush"));
+}
+
+/// GS11, GS7a and LK9.
+#[test]
+fn w28_w29_a_guest_changes_no_mode_sees_no_old_delete_and_moves_no_half() {
+    let cluster = Cluster::start();
+    let owner = Shell::new(&cluster);
+    let guest = Shell::stranger(&cluster);
+    owner.script(&format!(
+        "umask 022; mkdir -p d up/run; echo a > d/a; ln -s a d/m; echo z > d/z; keel cp -r d keel://demo/w/d
+         keel cp d/a keel://demo/inbox/run/owners; keel cp d/a keel://demo/inbox/gone; keel rm keel://demo/inbox/gone
+         keel link open $(keel link create keel://demo/inbox/ --right add) box
+         keel link open $(keel link create keel://demo/inbox/) reader
+         echo 1 > up/run/new; chmod 777 up/run; KEEL_HOME=box keel cp -r up/ keel://demo/inbox/
+         keel cp -r keel://demo/inbox/ got; test -e got/run/new; test $(stat -c %a got/run) = 755
+         keel share keel://demo/w/ {} --right write; keel admin split --at demo/w/e --yes",
+        guest.profile.key().public()
+    ));
+    let told = |name: &str| {
+        let script = format!("KEEL_HOME=reader keel stat keel://demo/inbox/{name} 2>&1 || echo $?");
+        owner.script(&script).replace(name, "")
+    };
+    assert!(told("gone") == told("never") && told("gone").ends_with("3\n"), "{}", told("gone"));
+    guest.fails("mv -r keel://demo/w/d keel://demo/w/f", 6, "nothing was moved");
+    assert_eq!(owner.run("ls keel://demo/w/").lines().count(), 1);
 }

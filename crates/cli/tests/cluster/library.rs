@@ -369,3 +369,29 @@ async fn no_file_of_a_removed_snapshot_is_called_absent() {
     }
     assert_eq!(kind(keel_with(&shell, |_| ()).await.project("demo@s").await), Some(ErrorKind::NoLongerKept));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_that_has_lost_its_folders_lease_takes_no_more_files() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut options = Options::default();
+    options.profile = Some(shell.profile.folder().into());
+    let keel = Keel::open_with(options).await.unwrap();
+    let project = keel.project("demo").await.unwrap();
+    for folder in ["d", ""] {
+        project.write("d/a", "a", Condition::Always).await.unwrap();
+        let version = project.write("d/b", "b", Condition::Always).await.unwrap().version;
+        let mover = keel.as_mover().project("demo").await.unwrap();
+        let lease = mover.lease_to_move(folder).await.unwrap().unwrap();
+        mover.rename("d/a", "a", Condition::Always).await.unwrap();
+        // The user's moves are one holder, so this ends the lease as a rival would.
+        project.lease_to_move(folder).await.unwrap().unwrap().end().await;
+        for refused in
+            [mover.rename("d/b", "b", Condition::Always).await, mover.remove_moved("d/b", version).await]
+        {
+            assert!(refused.unwrap_err().to_string().contains("lapsed"));
+        }
+        assert_eq!(project.read("d/b").await.unwrap(), "b");
+        lease.end().await;
+    }
+}

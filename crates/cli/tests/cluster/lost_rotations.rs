@@ -193,9 +193,8 @@ fn rings_that_kept_the_change_take_a_revocation(is_repeated: bool) -> Installati
     cluster
 }
 
-// Known issue OP53a.
+/// OP53a.
 #[test]
-#[should_panic(expected = "some rings take no order")]
 fn rings_that_kept_a_lost_change_take_orders_under_its_repetition() {
     let cluster = rings_that_kept_the_change_take_a_revocation(true);
     let rotated = cluster.order(&["rotate", "--threshold", "1", &cluster.key_of("ann")]).output().unwrap();

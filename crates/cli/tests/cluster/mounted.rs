@@ -51,6 +51,22 @@ fn a_mount_and_a_copy_agree_on_bytes_modes_times_links_and_folders() {
 }
 
 #[test]
+fn pipes_and_sockets_stay_in_their_mount_and_a_hard_link_is_a_copy() {
+    run(r#"
+        mkdir tree; head -c 3000000 /dev/urandom > tree/a; ln tree/a tree/b; echo x > tree/c; ln tree/c tree/d
+        keel project create vault --private --no-recovery-key
+        for at in keel://demo keel://vault; do
+          keel mount -b $at m; mkdir m/saved; sync m; tar c -C tree . | tar x -C m/saved; tar c tree | tar x -C m
+          cp -al m/saved m/again; mkfifo m/saved/p; sync m; mv m/saved/p m/saved/pipe; mv m/saved m/moved
+          python3 -c 'import socket; socket.socket(socket.AF_UNIX).bind("m/socket")'; chmod 600 m/socket; sync m
+          echo through > m/moved/pipe & test $(cat m/moved/pipe) = through
+          test "$(find m -type p,s | sort | xargs)" = 'm/moved/pipe m/socket'; rm m/socket; test ! -e m/socket
+          keel unmount m
+          for folder in moved tree again; do keel cp -r $at/$folder back; diff -r tree back; rm -r back; done
+        done"#);
+}
+
+#[test]
 fn unmounting_ends_though_a_container_has_a_copy_of_the_mount() {
     run(r#"
         start keel://demo m; unshare --mount sh -c 'touch began; exec sleep 1000' & soon test -e began
@@ -556,6 +572,30 @@ END
           done
           wait ${jobs[@]}; jobs=(); keel unmount a; keel unmount b; test $(keel cat $at/z/n | wc -l) = 6
         done"#);
+}
+
+#[test]
+fn no_part_of_a_folder_moves_from_beside_a_lock() {
+    run(r#"
+        mkdir d; touch d/{z.lock,{1..300}}; keel cp -r d keel://demo/d; keel mount -b keel://demo m
+        count() { keel ls keel://demo/$1/ | wc -l; }; exec 3< m/d/z.lock; flock 3
+        exits 4 locked keel mv -r keel://demo/d keel://demo/c; test $(count d) = 301
+        keel admin split --at demo/d/2 --yes
+        exits 4 locked keel mv -r keel://demo/d keel://demo/e; test $(count d) = 301
+        exec 3<&-; flock -n m/d/1 true; soon keel mv -r keel://demo/d keel://demo/e; test $(count e) = 301
+        mkdir m/d; flock -n m/d/1 true; keel unmount m"#);
+}
+
+#[test]
+fn a_move_of_a_projects_top_leases_all_of_it() {
+    run(r#"
+        mkdir d; touch d/{1..9}; keel cp -r d keel://demo/d; keel project create archive; keel mount -b keel://demo m
+        keel admin split --at demo/d/5 --yes
+        # The plan looks only at the files that are there.
+        exec 3> m/z.lock; flock 3; keel rm keel://demo/z.lock
+        exits 4 locked keel mv -r --yes keel://demo keel://archive/old; test $(keel ls keel://demo/d/ | wc -l) = 9
+        exec 3>&-; soon keel mv -r --yes keel://demo keel://archive/old; test $(keel ls keel://archive/old/d/ | wc -l) = 9
+        flock -n m/next true; keel unmount m"#);
 }
 
 #[test]

@@ -131,7 +131,7 @@ fn a_guest_may_do_just_what_the_owner_allows() {
     let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));
     owner.run("project create corals --home tokyo --faults 1");
     owner.fails("project create corals", 4, "another project");
-    assert_eq!(guest.json("project ls", "name"), ["corals", "demo"]);
+    assert!(guest.json("project ls", "name").is_empty());
     guest.fails("project create mine", 6, "enrolled");
     owner.run("cp keel://demo/hello.txt keel://corals/a");
 

@@ -5,8 +5,10 @@ mod histories;
 mod large;
 mod last_copy;
 mod likeness;
+mod live;
 mod order;
 mod secrets;
+mod steps;
 mod three_way;
 mod watching;
 

@@ -49,6 +49,8 @@ pub struct ClusterView {
     pub(super) proofs: ProofCache,
     /// How much longer than the network a save may take before it is late.
     pub(crate) save_slack: Slack,
+    /// Until when every ring's updates have f witnesses, because some ring's were late.
+    pub(crate) wary_until: Instant,
     /// Whether a file of several chunks may be pushed. Only tests turn this off, to reach the chain with a small file.
     pub may_push: bool,
     /// Whether the client's calls come from callers who know nothing of each other, so that many updates are not one copy.
@@ -109,6 +111,7 @@ impl ClusterView {
             servers: Servers::default(),
             proofs: ProofCache::default(),
             save_slack: Slack::for_saves(),
+            wary_until: Instant::default(),
             may_push: true,
             is_gateway: false,
             words: Words::default(),

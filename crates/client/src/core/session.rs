@@ -12,7 +12,7 @@ use keel_proof::{
     Blob, Certificate, ClusterId, Delegation, Entry, Invalid, Key, KeyRange, Op, PublicKey, Receipt,
 };
 use keel_proof::{
-    Condition, Era, Request, RequestKey, RingId, SecretKey, SignedRequest, Time, VersionNumber,
+    Condition, Era, ProjectId, Request, RequestKey, RingId, SecretKey, SignedRequest, Time, VersionNumber,
 };
 use keel_wire::consensus::Update;
 use parking_lot::Mutex;
@@ -33,6 +33,8 @@ struct Shared {
     key: SecretKey,
     cluster: ClusterId,
     delegation: Delegation,
+    /// See [`Session::read_catalog_as`].
+    in_catalog: Mutex<Option<Delegation>>,
     is_anonymous: bool,
     /// Whether it accepts every loss by itself.
     is_forgetful: bool,
@@ -83,6 +85,7 @@ impl Session {
             key,
             cluster,
             delegation,
+            in_catalog: Mutex::default(),
             is_anonymous,
             is_forgetful,
             floors: Mutex::default(),
@@ -98,6 +101,7 @@ impl Session {
     pub(crate) fn apart(&self, is_forgetful: bool) -> Self {
         Self(Arc::new(Shared {
             key: self.0.key.clone(),
+            in_catalog: Mutex::new(*self.0.in_catalog.lock()),
             is_forgetful,
             floors: Mutex::new((self.floors(), 0)),
             has_signed: AtomicBool::new(false),
@@ -124,6 +128,17 @@ impl Session {
 
     pub fn delegation(&self) -> Delegation {
         self.0.delegation
+    }
+
+    /// From now on the session reads the catalog with another key's right (rule Q13).
+    pub(crate) fn read_catalog_as(&self, other: Delegation) {
+        *self.0.in_catalog.lock() = Some(other);
+    }
+
+    /// The delegation with which the session reads this project.
+    pub fn delegation_in(&self, project: Option<ProjectId>) -> Delegation {
+        let other = if project == Some(ProjectId::CATALOG) { *self.0.in_catalog.lock() } else { None };
+        other.unwrap_or(self.0.delegation)
     }
 
     /// Signs an update. `nonce` must differ between requests. `bytes` is the content of a save of one chunk. It is

@@ -8,8 +8,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, ProjectId, RingId};
+use keel_proof::{Delegation, KeyRange, Op, ProvenLayout, Refusal, SecretKey};
 use keel_proof::{Directory, EpochChange, Version, VersionNumber};
-use keel_proof::{KeyRange, Op, ProvenLayout, Refusal};
 
 use super::propagation::{PAUSE, REREADS};
 use super::{Client, Pick, User};
@@ -340,7 +340,7 @@ impl Client {
         *lock(&self.0.visitor_patience) = patience;
     }
 
-    /// An anonymous user, for reading the catalog. It gives up a floor that a recovery has dropped.
+    /// A user who acts for no person, for reading the catalog. It gives up a floor that a recovery has dropped.
     pub(super) fn visitor(&self) -> User {
         User {
             holder: None,
@@ -372,7 +372,26 @@ impl User {
         Ok(records.projects().cloned().collect())
     }
 
-    /// Names are looked up anonymously.
+    /// As [`Self::projects`]. A key that may not list the catalog is given those in which it has a right.
+    pub async fn visible_projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
+        match self.projects(recency).await {
+            Err(Error::NotEnrolled) => {
+                let readable = Box::pin(self.readable(recency)).await?;
+                readable.unknown.into_iter().next().map_or(Ok(readable.projects), |(_, why)| Err(why))
+            }
+            all => all,
+        }
+    }
+
+    /// From now on this user and her client read the catalog with this administrator's right.
+    pub fn read_catalog_as(&self, administrator: &SecretKey) {
+        let delegation =
+            Delegation::new(administrator, self.client.directory().cluster, &self.client.endpoint().key());
+        self.session.read_catalog_as(delegation);
+        self.client.0.visitor.read_catalog_as(delegation);
+    }
+
+    /// Names are looked up in the client's own session.
     pub(super) fn adopt_visitors_floors(&self) {
         self.client.0.visitor.floors().iter().for_each(|floor| self.session.raise(floor.clone()));
     }
@@ -430,7 +449,7 @@ impl User {
     /// The catalog's record at this key, with its proof.
     pub async fn prove(&self, key: Key, recency: Recency) -> Result<Fact, Error> {
         let found = self.stat(&key, Pick::Latest, recency).await?;
-        Ok(self.fact(key, found))
+        self.fact(key, found)
     }
 
     /// Imports a catalog record into every ring that holds part of this range.
@@ -531,11 +550,15 @@ impl User {
         Ok(records)
     }
 
-    pub(super) fn fact(&self, key: Key, found: Certified<Option<Version>>) -> Fact {
+    pub(super) fn fact(&self, key: Key, found: Certified<Option<Version>>) -> Result<Fact, Error> {
+        // A guest's answer has signatures in place of a proof.
+        if found.proof.0.is_empty() {
+            return Err(Error::NotEnrolled);
+        }
         let epoch_changes = self.client.catalog_epoch_changes();
         let answer =
             Answer { epoch_changes, certificate: found.certificate.into_inner(), proof: found.proof };
-        Fact { path: key.path, answer }
+        Ok(Fact { path: key.path, answer })
     }
 }
 

@@ -181,7 +181,7 @@ impl User {
             return Ok(None);
         }
         // As for a new project of this name.
-        unpinned.import(claim, &rings).await?;
+        unpinned.import(claim?, &rings).await?;
         Box::pin(unpinned.finish_earlier_removal(name)).await?;
         if project.id.is_private() && self.client.is_reused(name) {
             Box::pin(unpinned.finish_plain_removals(name)).await?;

@@ -119,7 +119,7 @@ impl User {
             // A ring that was added lately may not know yet who has been revoked, or has left a group.
             self.import_all_news(&KeyRange::of(project.id)).await?;
         }
-        let imported = self.import(self.fact(key, found), &KeyRange::of(project.id)).await;
+        let imported = self.import(self.fact(key, found)?, &KeyRange::of(project.id)).await;
         if matches!(imported, Err(Error::Refused(Refusal::Invalid | Refusal::Outdated)))
             && self.client.catalogs_project(&name, Recency::Fresh).await? != Some(project.id)
         {

@@ -66,6 +66,16 @@ impl User {
         self.grants_usable_by(key, self.key(), recency).await
     }
 
+    /// The present era of each ring that has paths with this prefix, by a read that any guest may make.
+    pub async fn fresh_eras_below(&self, prefix: &Key) -> Result<Vec<keel_proof::Era>, Error> {
+        let mut next = Some(prefix.clone());
+        while let Some(key) = next {
+            self.own_grants(&key, Recency::Fresh).await?;
+            next = self.client.next_ring(&key)?.filter(|next| next.path.starts_with(&prefix.path));
+        }
+        self.client.eras_below(prefix)
+    }
+
     async fn grants_usable_by(
         &self,
         key: &Key,

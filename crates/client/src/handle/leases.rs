@@ -24,6 +24,7 @@ impl User {
     pub async fn change_lease(&self, project: ProjectId, change: LeaseChange) -> Result<(), Error> {
         let start = Key::new(project, &change.path);
         let past_folder = change.path.strip_suffix('/').map(|name| Key::new(project, format!("{name}0")));
+        let past_folder = past_folder.or(change.path.is_empty().then(|| KeyRange::of(project).end));
         let op = Op::Lease(Box::new(change));
         let outcome = match past_folder {
             Some(end) => self.submit_across(&KeyRange { start, end }, op).await,

@@ -105,8 +105,9 @@ pub struct Client(Arc<Shared>);
 
 struct Shared {
     driver: Arc<Driver>,
-    /// An anonymous session for reading the catalog, which any key may read.
+    /// The session for the lookups in the catalog that all users share. It reads with the right of the client's first user.
     visitor: Session,
+    has_users: AtomicBool,
     visitor_patience: Mutex<Option<Duration>>,
     records: Mutex<Records>,
     /// The name of every project that the catalog has shown, even if the name now belongs to another project.
@@ -156,8 +157,8 @@ pub struct User {
 enum Mode {
     /// Reads of this project's files are of that state, and nothing can be changed.
     Earlier(ProjectId, At),
-    /// Saves and deletes are staged in this publication.
-    Staging(RequestId),
+    /// Saves and deletes are staged in this publication. It counts those that have been sent.
+    Staging(RequestId, tokio::sync::watch::Sender<u32>),
     /// Or in this bundle.
     Bundling { nonce: u64, folder_bytes: u16 },
 }
@@ -185,6 +186,7 @@ impl Client {
         let shared = Arc::new(Shared {
             driver: Driver::spawn(core, endpoint, Arc::clone(&layout_outdated)),
             visitor,
+            has_users: AtomicBool::new(false),
             visitor_patience: Mutex::default(),
             records: Mutex::default(),
             names: Mutex::default(),
@@ -206,6 +208,9 @@ impl Client {
 
     pub fn user(&self, key: SecretKey) -> User {
         let session = Session::new(key, self.directory().cluster, &self.endpoint().key());
+        if !self.0.has_users.swap(true, Ordering::Relaxed) {
+            self.0.visitor.read_catalog_as(session.delegation());
+        }
         User {
             client: self.clone(),
             person: session.user(),
@@ -338,6 +343,7 @@ impl User {
         let done =
             driver.run(&self.session, operation, self.patience.unwrap_or(usual_patience), unspread).await;
         match &done {
+            Err(Error::Denied) if key.project == ProjectId::CATALOG => return Err(Error::NotEnrolled),
             Err(Error::Denied) => Box::pin(self.client.check_not_removed(key.project)).await?,
             Ok(Done::Updated(outcome)) if outcome.value == Outcome::Refused(Refusal::NoProject) => {
                 _ = Box::pin(self.client.check_not_removed(key.project)).await;

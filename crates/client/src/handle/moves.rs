@@ -24,15 +24,8 @@ impl Client {
 impl User {
     /// Moves all of these files or none, in one request. One ring must hold all their paths, and they must fit:
     /// see [`moves_that_fit`]. Each comes with its file's kind, since another's link first gets a label.
-    pub async fn move_files(
-        &self,
-        project: ProjectId,
-        moves: Vec<(Move, Kind)>,
-    ) -> Result<Certified<Outcome>, Error> {
-        self.move_provided(project, moves, Vec::new(), None).await
-    }
-
-    /// As [`Self::move_files`], if these guards hold, and the request `after` has applied.
+    ///
+    /// These guards must hold, and the request `after` must have applied.
     pub async fn move_provided(
         &self,
         project: ProjectId,

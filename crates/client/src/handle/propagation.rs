@@ -101,6 +101,15 @@ impl User {
             while reached.news < end {
                 let (ring, after) = (reached.certificate.header.ring, reached.news);
                 let imported = self.import_news(&key, after).await;
+                // She may have just ended her own key. The ring's members bring the news in any case.
+                if matches!(imported, Err(Error::NotEnrolled)) {
+                    let patience = self.patience.unwrap_or(UPDATE_PATIENCE);
+                    reached = self.await_watermarks(&key, patience, |it| it.news > after).await?;
+                    if reached.news == after {
+                        return Err(Error::RingLacksChange(ring));
+                    }
+                    continue;
+                }
                 // After a recovery of the catalog, a page may have sent the ring back to the log's start (rule W11).
                 if matches!(imported, Ok(Some(_)) | Err(Error::Refused(Refusal::Outdated))) {
                     reached = self.watermarks(&key, Recency::NEVER_BACKWARD).await?;

@@ -1,9 +1,11 @@
 //! Changing many files of a folder at once (rules U1 to U3).
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use keel_proof::publication::{Publish, Stage};
 use keel_proof::{Condition, Era, Invalid, Key, Metadata, Op, Outcome, Refusal, RequestId};
+use tokio::sync::watch::Sender;
 
 use super::{Mode, User};
 use crate::{Certified, Error, SignedUpdate};
@@ -14,6 +16,7 @@ pub struct Publication {
     folder: Key,
     id: RequestId,
     era: Era,
+    sent: Sender<u32>,
 }
 
 impl User {
@@ -23,7 +26,13 @@ impl User {
             let update = self.prepare(folder.clone(), Op::BeginPublication)?;
             let outcome = self.submit_once(&update).await.map_err(Error::without_ticket)?;
             let (id, era) = (update.request().id(), outcome.certificate.header.era);
-            outcome.saved().map(|_| Publication { author: self.clone(), folder: folder.clone(), id, era })
+            outcome.saved().map(|_| Publication {
+                author: self.clone(),
+                folder: folder.clone(),
+                id,
+                era,
+                sent: Sender::new(0),
+            })
         };
         match begin().await {
             Err(Error::Refused(Refusal::Frozen)) => {
@@ -38,7 +47,7 @@ impl User {
 impl Publication {
     /// The same user, whose saves and deletes are only staged. They take no condition, and each path takes one.
     pub fn stager(&self) -> User {
-        User { mode: Some(Arc::new(Mode::Staging(self.id))), ..self.author.clone() }
+        User { mode: Some(Arc::new(Mode::Staging(self.id, self.sent.clone()))), ..self.author.clone() }
     }
 
     /// Makes all the staged changes, if there are this many. [`Refusal::Overtaken`] means that the publication has ended,
@@ -46,6 +55,32 @@ impl Publication {
     pub async fn publish(&self, changes: u32) -> Result<Certified<Outcome>, Error> {
         let outcome = self.author.submit(&self.prepare(changes)?).await?;
         outcome.saved().map(|_| outcome)
+    }
+
+    /// Runs `stage`, which must stage this many changes, and publishes them. It asks for that once all have been sent, which
+    /// saves a round trip: the ring agrees only if it has staged every one.
+    pub async fn stage_and_publish<E>(
+        &self,
+        changes: u32,
+        stage: impl Future<Output = Result<(), E>>,
+    ) -> Result<Result<Certified<Outcome>, Error>, E> {
+        let (mut stage, mut sent) = (pin!(stage), self.sent.subscribe());
+        let all_sent = async { drop(sent.wait_for(|sent| *sent >= changes).await) };
+        let (staged, early) = tokio::select! {
+            biased;
+            staged = &mut stage => (staged, None),
+            () = all_sent => {
+                let (staged, early) = tokio::join!(stage, self.publish(changes));
+                (staged, Some(early))
+            }
+        };
+        match early {
+            Some(published @ (Ok(_) | Err(Error::Unknown { .. }))) => Ok(published),
+            _ => {
+                staged?;
+                Ok(self.publish(changes).await)
+            }
+        }
     }
 
     /// The request that [`Self::publish`] sends. Each new version has its id.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use futures_util::{FutureExt, StreamExt, stream};
-use keel_proof::catalog::{Project, RINGS, Record};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use keel_proof::catalog::{Project, RINGS, Record, is_plain_name};
 use keel_proof::{Found, Key, KeyRange, ProjectId, Query, RingId};
 
 use super::User;
@@ -131,7 +131,8 @@ impl User {
         let has_stopped = self.client.ring_of(key).is_ok_and(|ring| leads.stopped.contains_key(&ring));
         let wanted = match recency {
             _ if has_stopped => self.word_from(key, Recency::NEVER_BACKWARD).await,
-            Recency::Newest => self.briefly().word_from(key, Recency::Fresh).await,
+            Recency::Newest => self.briefly().fresh_word_from(key).await,
+            Recency::Fresh => self.fresh_word_from(key).await,
             _ => self.word_from(key, recency).await,
         };
         let word = match wanted {
@@ -147,6 +148,23 @@ impl User {
         };
         leads.named.extend(projects);
         Ok(next)
+    }
+
+    /// A member's own fresh round would come after the dial to it. So one server finds the ring's latest header meanwhile,
+    /// and the members' word counts if they have reached that.
+    async fn fresh_word_from(&self, key: &Key) -> Result<Certified<Found>, Error> {
+        let latest = self.ask(key, Query::IsConfirmed(key.clone()), None, Recency::Fresh);
+        let ((_, latest), word) =
+            tokio::try_join!(latest, self.word_from(key, Recency::NEVER_BACKWARD).map(Ok))?;
+        let latest = &latest.certificate.header;
+        let has_reached = |word: &Certified<Found>| {
+            let header = &word.certificate.header;
+            (header.ring, header.era) == (latest.ring, latest.era) && header.height >= latest.height
+        };
+        match word {
+            Ok(word) if has_reached(&word) => Ok(word),
+            _ => self.word_from(key, Recency::NEVER_BACKWARD).await,
+        }
     }
 
     async fn word_from(&self, key: &Key, recency: Recency) -> Result<Certified<Found>, Error> {
@@ -173,9 +191,28 @@ impl User {
                 return Ok(projects);
             }
         }
-        let mut projects = self.projects(recency).await?;
+        let mut projects = match self.projects(recency).await {
+            Err(Error::NotEnrolled) => self.projects_known_to_a_guest(leads, recency).await?,
+            all => all?,
+        };
         projects.retain(|project| ids.contains(&project.id) || leads.is_silent_on(project.id));
         Ok(projects)
+    }
+
+    /// Rule Q13: she may only look names up, so these are the rings' names and those that she has used.
+    async fn projects_known_to_a_guest(
+        &self,
+        leads: &Leads,
+        recency: Recency,
+    ) -> Result<Vec<Project>, Error> {
+        let mut names = BTreeSet::from_iter(self.client.known_projects().into_iter().map(|it| it.name));
+        names.extend(leads.named.iter().filter_map(|(_, name)| name.clone().filter(|it| is_plain_name(it))));
+        let mut lookups = Vec::new();
+        for name in &names {
+            lookups.push(self.listed_project(name, recency));
+        }
+        let found: Vec<_> = stream::iter(lookups).buffered(MOST_LOOKUPS).try_collect().await?;
+        Ok(found.into_iter().flatten().collect())
     }
 
     fn briefly(&self) -> Self {

@@ -245,7 +245,7 @@ impl User {
         let key = removal_key(project);
         let found = self.stat(&key, Pick::Latest, Recency::Fresh).await?;
         Ok(match found.as_ref().and_then(|version| Record::from_metadata(&version.metadata)) {
-            Some(Record::Removal(removal)) => Some((removal, self.fact(key, found))),
+            Some(Record::Removal(removal)) => Some((removal, self.fact(key, found)?)),
             _ => None,
         })
     }

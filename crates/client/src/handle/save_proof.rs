@@ -149,7 +149,7 @@ impl User {
         for key in announcements.chain((!is_founder).then(|| ring_key(founded))) {
             let found = self.stat(&key, Pick::Latest, Recency::Fresh).await?;
             if found.is_some() {
-                return Ok(Some(self.fact(key, found)));
+                return self.fact(key, found).map(Some);
             }
         }
         Ok(None)

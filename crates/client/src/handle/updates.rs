@@ -148,6 +148,11 @@ impl User {
     ) -> Result<Certified<Outcome>, Error> {
         self.require_name_for(signed_update).await?;
         let key = &signed_update.request().key;
+        if let (Some(Mode::Staging(_, sent)), Op::Stage(_)) =
+            (self.mode.as_deref(), &signed_update.request().op)
+        {
+            sent.send_modify(|sent| *sent += 1);
+        }
         match self.run(key, Operation::Update(signed_update.clone()), UPDATE_PATIENCE).await {
             Ok(done) => Ok(outcome(done)),
             Err(error) => Err(Box::pin(self.explain(key, error)).await),
@@ -177,7 +182,7 @@ impl User {
         let op = match self.mode.as_deref() {
             None => self.with_own_names(&key, self.with_own_holder(&key, op)),
             Some(Mode::Earlier(..)) => return Err(Error::ReadOnly),
-            Some(Mode::Staging(publication)) => super::publication::staged(*publication, op)?,
+            Some(Mode::Staging(publication, _)) => super::publication::staged(*publication, op)?,
             Some(Mode::Bundling { nonce, folder_bytes }) => {
                 self.with_own_names(&key, super::bundle::bundled(*nonce, *folder_bytes, op))
             }

@@ -17,7 +17,7 @@ impl Profile {
 
 impl User {
     /// Whether a file holds one of Keel's keys, given its first 100 bytes or more. A bare key looks like any hash. It is
-    /// known by its public half, if that is a user's, an administrator's or a server's.
+    /// known by its public half, if that is a user's, an administrator's or a server's. A guest of the catalog knows no other user's.
     ///
     /// ⚠ That half is a digest of the file, by which a server could test a guess at it. So it is compared only here.
     pub async fn is_secret(&self, start: &[u8]) -> Result<bool, Error> {
@@ -26,6 +26,9 @@ impl User {
         Ok(key == self.key()
             || directory.administrators.keys.contains(&key)
             || directory.servers.values().any(|server| server.identity == key)
-            || Box::pin(self.enrolled_keys()).await?.contains(&key))
+            || match Box::pin(self.enrolled_keys()).await {
+                Err(Error::NotEnrolled) => false,
+                keys => keys?.contains(&key),
+            })
     }
 }

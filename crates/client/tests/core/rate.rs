@@ -311,3 +311,38 @@ fn a_ring_with_no_quorum_is_not_called_busy_by_a_save_that_was_sent_or_by_one_be
         );
     }
 }
+
+#[test]
+fn a_gateway_opens_64_saves_and_then_two_more_for_each_outcome() {
+    let (mut ring, mut stage) = staged(true);
+    let first = stage.save_another(&ring);
+    let first_tag = stage.tag;
+    (0..200).for_each(|_| _ = stage.save_another(&ring));
+    let to_the_leader = |stage: &mut Stage| stage.sent().iter().filter(|(to, _)| *to == LEADER).count();
+    assert_eq!(to_the_leader(&mut stage), 64);
+    stage.tag = first_tag;
+    let moment = order(&mut ring, &stage, &first);
+    stage.reply(LEADER, answer(&moment, &first));
+    stage.pass_time(SECOND / 100);
+    assert_eq!(to_the_leader(&mut stage), 1 + 2);
+}
+
+#[test]
+fn a_gateway_that_has_kept_under_its_rate_may_send_a_few_saves_together() {
+    let (ring, mut stage) = Stage::limited(true, &[0, 10], BRISK / 10);
+    stage.pass_time(5 * SECOND);
+    (0..3).for_each(|_| _ = stage.save_another(&ring));
+    assert!(stage.result().is_none());
+    assert_eq!(stage.sends_in(SECOND / 10), 3);
+}
+
+#[test]
+fn a_members_later_words_end_those_that_it_no_longer_corrects() {
+    let (ring, mut stage) = Stage::limited(false, &[0, 10], CRAWL);
+    let neighbour = neighbour(&ring);
+    stage.save_another(&neighbour);
+    stage.sends_in(4 * SECOND);
+    stage.name(&neighbour, &[0, 10], BRISK);
+    (0..100).for_each(|_| _ = stage.save_another(&ring));
+    assert!((8..16).contains(&stage.sends_in(SECOND)));
+}

@@ -289,7 +289,9 @@ fn q11_no_secondaries_and_no_f_members_can_hide_a_project() {
         span: None,
         recency: Recency::Fresh,
     });
-    let (_, read) = stage.asked();
+    let sent = stage.sent();
+    assert_eq!(sent.len(), two.committee.faults() + 1, "enough members are asked at once");
+    let Message::Reads(ToReads::Read(read)) = &sent[0].1 else { panic!("{sent:?} has no read") };
     let word = |projects, next| Reply::OwnProjects {
         answer: Answer { proof: Proof::default(), ..two.answer(&Query::Latest(ring.key("a"))) },
         freshness: read.nonce.map(|nonce| two.freshness(nonce)),

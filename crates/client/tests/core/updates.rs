@@ -117,7 +117,7 @@ fn a_save_goes_to_the_leader_and_the_nearest_witness_and_is_awaited_where_the_an
 fn only_the_tiny_saves_of_a_client_that_goes_on_saving_begin_with_f_witnesses() {
     let mut ring = Ring::of_seven();
     let mut stage = Stage::new(&ring, HOME, owner());
-    for (pause_s, size, witnesses) in [(0, 3, 1), (0, 3072, 2), (0, 3073, 1), (5, 4, 1), (0, 5, 2)] {
+    for (pause_s, size, witnesses) in [(0, 3, 1), (0, 8192, 2), (0, 8193, 1), (5, 4, 1), (0, 5, 2)] {
         stage.pass_time(std::time::Duration::from_secs(pause_s));
         let bytes = vec![7; size];
         let prepared =
@@ -135,7 +135,7 @@ fn a_large_save_begins_with_f_witnesses_once_two_saves_were_late() {
     let mut ring = Ring::of_seven();
     let mut stage = Stage::new(&ring, HOME, owner());
     for (nth, witnesses) in [(0, 1), (1, 1), (2, 2)] {
-        let bytes = vec![nth; 4096];
+        let bytes = vec![nth; 16_384];
         let prepared =
             stage.session.prepare(stage.now.time, 0, ring.key("a"), save_op(&bytes), bytes.into()).unwrap();
         stage.start(Operation::Update(prepared.clone()));

@@ -61,13 +61,14 @@ pub(crate) enum Origin {
     /// A quorum has voted for the block or for a descendant, so honest members have checked its users' signatures
     /// (rule H2).
     Vouched,
-    /// The same, if it was certified so long ago that its content may have expired. It may come without that (rule R7).
-    Old,
+    /// The same, if the votes are a certificate. Its content may have expired or been erased since, so it may come without
+    /// that (rule R7).
+    Certified,
 }
 
 impl Origin {
     pub fn is_vouched(self) -> bool {
-        matches!(self, Self::Vouched | Self::Old)
+        matches!(self, Self::Vouched | Self::Certified)
     }
 }
 

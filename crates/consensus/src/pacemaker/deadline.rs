@@ -343,7 +343,7 @@ impl Pacemaker {
 
     /// Rule L11.
     fn ails(&self, ctx: &Ctx) -> bool {
-        self.health_of(ctx, self.me) == Health::Ailing && self.has_a_sound_heir(ctx)
+        self.own_health(ctx) == Health::Ailing && self.has_a_sound_heir(ctx)
     }
 
     /// Rule L6: whether an honest member complains of us, and we lag far more than the others, so that another would do better.

@@ -4,6 +4,9 @@
 //! Each server says how late it wakes on average, and is compared with the (f+1)th worst of the others, whose figure is at
 //! most an honest member's. So when all are noisy nobody ails. Peaks would not do: noisy servers take turns to have the worst.
 //!
+//! An overloaded ring's leader has the longest passes, and so would its heir. So a server gives nothing up for the stalls of an
+//! overload that found it well. It still reports them, or those that name no rate would look sick beside it.
+//!
 //! The figure is only a claim. A liar that claims sickness does not lead, and one that claims health keeps every deadline.
 
 use std::time::Duration;
@@ -29,18 +32,25 @@ pub(crate) enum Health {
 impl Pacemaker {
     /// Rule L14. A server that is cut off is the best that its readers have, however late it wakes.
     pub fn health_for_readers(&self, ctx: &Ctx) -> Health {
-        if self.has_quorum(ctx.now) { self.health_of(ctx, self.me) } else { Health::Well }
+        if self.has_quorum(ctx.now) { self.own_health(ctx) } else { Health::Well }
     }
 
-    pub fn health_of(&self, ctx: &Ctx, server: ServerId) -> Health {
-        let lateness_of = |member| {
-            if member == self.me { ctx.vitals.own_lateness() } else { ctx.vitals.of(member).lateness }
-        };
-        let lateness = lateness_of(server);
+    /// Our health without the stalls that an overload explains. It decides whether we give any work up.
+    pub fn own_health(&self, ctx: &Ctx) -> Health {
+        self.compare(ctx, self.me, ctx.vitals.unexplained_lateness())
+    }
+
+    /// A server's health as all members see it. It decides whether the server is given the lead.
+    pub(super) fn health_of(&self, ctx: &Ctx, server: ServerId) -> Health {
+        self.compare(ctx, server, self.lateness_of(ctx, server))
+    }
+
+    fn compare(&self, ctx: &Ctx, server: ServerId, lateness: Duration) -> Health {
         if lateness <= WELL_BELOW.1 {
             return Health::Well;
         }
-        let mut others = Vec::from_iter(self.committee.servers().filter(|it| *it != server).map(lateness_of));
+        let others = self.committee.servers().filter(|it| *it != server);
+        let mut others = Vec::from_iter(others.map(|it| self.lateness_of(ctx, it)));
         others.sort_unstable();
         let usual = others.into_iter().nth_back(self.committee.faults()).unwrap_or_default();
         if lateness > usual * AILS_ABOVE.0 + AILS_ABOVE.1 {
@@ -50,5 +60,9 @@ impl Pacemaker {
         } else {
             Health::Well
         }
+    }
+
+    fn lateness_of(&self, ctx: &Ctx, member: ServerId) -> Duration {
+        if member == self.me { ctx.vitals.own_lateness() } else { ctx.vitals.of(member).lateness }
     }
 }

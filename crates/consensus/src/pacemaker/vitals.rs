@@ -24,6 +24,8 @@ const LAST_WORDS: Duration = Duration::from_millis(25);
 pub(crate) struct Vitals {
     /// How late we wake for our heartbeats, on average.
     lateness: Duration,
+    /// The same, without the stalls that an overload explains.
+    unexplained: Duration,
     /// The servers that we have promised a pulse between two heartbeats.
     pub pulsed: BTreeSet<ServerId>,
     /// Whether we have told our readers to go elsewhere.
@@ -45,9 +47,10 @@ pub(super) struct Signs {
 
 impl Vitals {
     /// Records that this server did not run for this long, when a heartbeat was due.
-    pub fn on_own_beat(&mut self, stall: Duration) {
+    pub fn on_own_beat(&mut self, stall: Duration, is_explained: bool) {
         let stall = if stall < LEAST_STALL { Duration::ZERO } else { stall.min(MOST_STALL) };
         self.lateness = (self.lateness * (BEATS - 1) + stall) / BEATS;
+        self.unexplained = (self.unexplained * (BEATS - 1) + stall * u32::from(!is_explained)) / BEATS;
     }
 
     pub fn on_message(&mut self, now: Instant, from: ServerId) {
@@ -69,6 +72,10 @@ impl Vitals {
 
     pub fn own_lateness(&self) -> Duration {
         self.lateness
+    }
+
+    pub(super) fn unexplained_lateness(&self) -> Duration {
+        self.unexplained
     }
 
     pub(super) fn of(&self, server: ServerId) -> Signs {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, Rules, weight};
-use keel_machine::admission::KnownUser;
+use keel_machine::admission::{Account as Sender, KnownUser};
 use keel_machine::{GroupFairQueue, Instant};
 use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{RequestKey, ServerId, Time};
@@ -75,6 +75,8 @@ pub(crate) struct Pending {
     pub update: Update,
     pub account: Account,
     pub weight: usize,
+    /// The group that its connection is charged to, which on a gateway is seldom its author's.
+    pub sender: Option<Sender>,
     /// The size of the request and its content when encoded.
     pub wire_bytes: usize,
     pub arrived: Instant,
@@ -100,6 +102,8 @@ pub(crate) struct Pool {
     pub most_bytes: Option<usize>,
     /// The weight in the pool of each account.
     weights_of_accounts: BTreeMap<Account, usize>,
+    /// The weight in the pool of each [sender](Pending::sender).
+    weights_of_senders: BTreeMap<Sender, usize>,
     weight: usize,
     next_shedding: Instant,
     /// The weight in the pool of each [group](Account::group).
@@ -155,6 +159,11 @@ impl Pending {
         self.guarantor.is_some()
     }
 
+    /// Whether the present leader has had the request's id from us, and not its content.
+    pub fn is_only_named(&self) -> bool {
+        self.forwarded.is_some() && !self.is_sent
+    }
+
     fn bytes(&self) -> usize {
         OVERHEAD_BYTES + self.wire_bytes
     }
@@ -195,9 +204,13 @@ impl Pool {
         self.most_bytes.unwrap_or(POOL_BYTES)
     }
 
-    /// Says until when the caller of a request that has just come waits.
-    pub fn set_patience(&mut self, request: &RequestKey, until: Option<Instant>) {
-        self.requests.entry(*request).and_modify(|pending| pending.wanted_until = until);
+    /// Says who has sent a request that has just come, and until when its caller waits.
+    pub fn set_source(&mut self, request: &RequestKey, sender: Option<Sender>, until: Option<Instant>) {
+        let Some(pending) = self.requests.get_mut(request) else { return };
+        (pending.sender, pending.wanted_until) = (sender, until);
+        if let Some(sender) = sender {
+            *self.weights_of_senders.entry(sender).or_default() += pending.weight;
+        }
     }
 
     /// Says until when a further caller waits for a request.
@@ -220,6 +233,7 @@ impl Pool {
             update,
             account,
             weight,
+            sender: None,
             arrived: now,
             wanted_until: None,
             waits_since: None,
@@ -245,6 +259,9 @@ impl Pool {
         self.weight -= pending.weight;
         subtract(&mut self.weights_of_accounts, pending.account, pending.weight);
         subtract(&mut self.weights, pending.account.group(), pending.weight);
+        if let Some(sender) = pending.sender {
+            subtract(&mut self.weights_of_senders, sender, pending.weight);
+        }
         if let Some(guarantor) = pending.guarantor {
             subtract(&mut self.guaranteed_by, guarantor, pending.weight);
             subtract(&mut self.guarantees_by, guarantor, 1);
@@ -426,8 +443,10 @@ impl Pool {
         !self.queue.is_empty()
     }
 
-    pub fn weight_of(&self, account: &Account) -> usize {
-        self.weights_of_accounts.get(account).copied().unwrap_or(0)
+    /// The weight in the pool of this sender, and the rest of it.
+    pub fn weight_from(&self, sender: Sender) -> (usize, usize) {
+        let held = self.weights_of_senders.get(&sender).copied().unwrap_or(0);
+        (held, self.weight - held)
     }
 
     pub fn weight_of_group(&self, account: &Account) -> usize {

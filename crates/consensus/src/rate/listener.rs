@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use keel_execution::ENTRY_WEIGHT;
 use keel_machine::Instant;
 use keel_proof::{ProjectId, PublicKey};
+use keel_wire::reply::Reply;
 
 use super::{Group, LASTING, TARGET};
 
@@ -12,16 +12,15 @@ use super::{Group, LASTING, TARGET};
 const LEAST_PART: f64 = 0.125;
 const MOST_PART: f64 = 16.0;
 
+/// A rate of this multiple or more holds hardly anyone back, so it ends even if some updates are late.
+const LOOSE_PART: f64 = 2.0;
+
 /// The multiple is the target over the lateness, to this power. With a higher one the rate swings.
 const GAIN: f64 = 0.7;
 
 /// A client is sent a rate unasked once it has changed by the first factor, and in reply to an update by the second.
 const WORTH_A_PUSH: f64 = 2.0;
 const WORTH_A_REPLY: f64 = 1.25;
-
-/// A connection ignores the rate once this much of it has been refused, beyond twice the rate. An honest client may keep to the
-/// higher word of other members, or may lack f+1 words for a moment.
-const FORGIVEN: f64 = 2048.0 * ENTRY_WEIGHT as f64;
 
 pub(super) struct Listener {
     pub group: Group,
@@ -32,20 +31,13 @@ pub(super) struct Listener {
     pub sharers: u32,
     /// In weight a second, for each user.
     pub rate: Option<f64>,
-    /// Whether the connection has a rate for some project. Its client would take that for this one too, unless told otherwise.
-    pub is_beside_a_rate: bool,
-    /// The rate as a multiple of the fair one, and since when there is one.
-    part: f64,
-    since: Instant,
+    /// The rate as a multiple of the fair one.
+    pub part: f64,
     told: Option<f64>,
     told_at: Instant,
     /// When its updates were last on time, and when they were last nearly late.
     on_time: Instant,
     strained: Instant,
-    /// The weight that has been refused while there was a rate, less twice what that allowed.
-    refused: f64,
-    /// When it was last found to ignore the rate.
-    pub offended: Option<Instant>,
 }
 
 /// What a rate is computed from.
@@ -59,13 +51,15 @@ pub(super) struct Signal {
 }
 
 /// What is known of why updates are late.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Cause {
     /// The ring has no quorum, which no rate would mend.
     Stall,
     Unknown,
-    /// Far more is sent than usual, or the sponsor's other connections have a rate already.
-    Load,
+    /// Far more is sent than usual.
+    Surge,
+    /// The sponsor's other connections have a rate already, at about this multiple of the fair one.
+    Overload(f64),
 }
 
 impl Listener {
@@ -76,15 +70,11 @@ impl Listener {
             last_update: (author, now),
             sharers: 1,
             rate: None,
-            is_beside_a_rate: false,
             part: 1.0,
-            since: now,
             told: None,
             told_at: now,
             on_time: now,
             strained: now,
-            refused: 0.0,
-            offended: None,
         }
     }
 
@@ -94,73 +84,61 @@ impl Listener {
         if lateness <= target || cause == Cause::Stall || passed > LASTING {
             self.on_time = now;
         }
-        if lateness > TARGET / 2 || self.rate.is_none() {
+        if lateness > TARGET / 2 && self.part < LOOSE_PART || self.rate.is_none() {
             self.strained = now;
         }
         let fair = (fair / f64::from(self.sharers)).max(1.0);
         let wanted = target.div_duration_f64(lateness).powf(GAIN).clamp(LEAST_PART, MOST_PART);
-        let is_due = match cause {
-            Cause::Stall => false,
-            Cause::Unknown => now.since(self.on_time) >= LASTING,
-            Cause::Load => lateness > target / 5,
+        let is_lasting = now.since(self.on_time) >= LASTING;
+        let first_part = match cause {
+            Cause::Overload(part) if part < LOOSE_PART => Some(part),
+            Cause::Surge if lateness > target / 5 => Some(1.0),
+            _ => is_lasting.then_some(1.0),
         };
         if self.rate.is_some() {
             // An empty queue does not show how much room there is, so the multiple at most doubles in a step.
             let step = passed.div_duration_f64(TARGET * 2).min(1.0);
             self.part += (wanted.min(2.0 * self.part.max(1.0)) - self.part) * step;
         } else {
-            (self.part, self.since) = (wanted.min(1.0), now);
+            self.part = wanted.min(first_part.unwrap_or(1.0));
         }
-        self.refused =
-            self.rate.map_or(0.0, |rate| (self.refused - 2.0 * rate * passed.as_secs_f64()).max(0.0));
-        let is_limited = if self.rate.is_some() { now.since(self.strained) < LASTING } else { is_due };
+        let is_limited =
+            if self.rate.is_some() { now.since(self.strained) < LASTING } else { first_part.is_some() };
         self.rate = if is_limited { Some(fair * self.part) } else { None };
     }
 
-    /// An update has been refused, which spent this long on its way. Returns whether the connection ignores the rate.
-    pub fn on_refused(&mut self, now: Instant, weight: usize, on_the_way: Duration) -> bool {
-        let has_heard = self.rate.is_some() && now.since(self.since) > LASTING + on_the_way;
-        if has_heard {
-            self.refused += weight as f64;
-        }
-        if self.refused > FORGIVEN || self.offended.is_some() {
-            self.offended = Some(now);
-        }
-        self.offended.is_some()
+    pub fn is_active(&self, now: Instant) -> bool {
+        now.since(self.last_update.1) < LASTING * 2
     }
 
-    /// The word to push to the client, if the last one is far off or about to lapse. A push costs a good part of what an update does, so there is
-    /// at most one for each update that the rate allows.
-    pub fn push(&mut self, now: Instant) -> Option<u32> {
-        let is_spaced = self.word().zip(self.told).is_none_or(|(rate, told)| {
-            now.since(self.told_at).as_secs_f64() * rate.max(told) >= ENTRY_WEIGHT as f64
-        });
-        let is_old = self.word().is_some() && now.since(self.told_at) >= LASTING * 5;
-        if is_old || is_spaced && self.differs_by(WORTH_A_PUSH) { Some(self.tell(now)) } else { None }
+    /// The word to push to the client, if the last one is far off or about to lapse.
+    pub fn push(&mut self, now: Instant) -> Option<Reply> {
+        self.tell_if(now, LASTING * 5, WORTH_A_PUSH)
     }
 
     /// The word to give in reply to an update. A client forgets a word that is not repeated.
-    pub fn reply(&mut self, now: Instant) -> Option<u32> {
-        let is_old = self.word().is_some() && now.since(self.told_at) >= LASTING * 2;
-        if is_old || self.differs_by(WORTH_A_REPLY) { Some(self.tell(now)) } else { None }
+    pub fn reply(&mut self, now: Instant) -> Option<Reply> {
+        self.told.and_then(|_| self.tell_if(now, LASTING, WORTH_A_REPLY))
     }
 
-    fn differs_by(&self, factor: f64) -> bool {
-        match (self.word(), self.told) {
-            (Some(rate), Some(told)) => rate > told * factor || told > rate * factor,
-            (rate, told) => rate.is_some() != told.is_some(),
+    /// The word that ends all of its connection's rates.
+    pub fn lift(&mut self) -> Reply {
+        self.told = None;
+        self.word(0)
+    }
+
+    /// Some project of the connection has a rate. If this one has none, the client must be told so too.
+    fn tell_if(&mut self, now: Instant, age: Duration, factor: f64) -> Option<Reply> {
+        let rate = self.rate.unwrap_or(f64::MAX).min(u32::MAX.into());
+        let is_near = self.told.is_some_and(|told| (told / factor..=told * factor).contains(&rate));
+        if is_near && now.since(self.told_at) < age {
+            return None;
         }
+        (self.told, self.told_at) = (Some(rate), now);
+        Some(self.word((rate as u32).max(1)))
     }
 
-    fn word(&self) -> Option<f64> {
-        match self.rate {
-            None if self.is_beside_a_rate => Some(u32::MAX.into()),
-            rate => rate,
-        }
-    }
-
-    fn tell(&mut self, now: Instant) -> u32 {
-        (self.told, self.told_at) = (self.word(), now);
-        self.word().map_or(0, |rate| (rate as u32).max(1))
+    fn word(&self, weight_per_s: u32) -> Reply {
+        Reply::Rate { ring: self.group.0, project: self.project, weight_per_s }
     }
 }

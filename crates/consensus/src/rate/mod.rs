@@ -8,22 +8,27 @@
 //!
 //! Every member computes this from the updates that it holds, and a client keeps to a rate only on the word of f+1. So no
 //! liar can name one, and a change of leader does not lose it.
+//!
+//! Whoever ignores the rate fills her [`room`], and is not read.
 
+mod connection;
 mod listener;
+mod room;
 mod usage;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_execution::ENTRY_WEIGHT;
-use keel_machine::admission::KnownUser;
+use keel_machine::admission::{Account, KnownUser};
+use keel_machine::flow::Rate;
 use keel_machine::inbound::stamps::Lateness;
-use keel_machine::{Action, Instant, Link, Peer};
+use keel_machine::{Action, Instant, Link};
 use keel_proof::{ProjectId, PublicKey, RingId};
-use keel_wire::reply::Reply;
-use keel_wire::{Message, Tag};
 
+use self::connection::{Connection, send};
 use self::listener::{Cause, Listener, Signal};
+use self::room::{Bystanders, Room};
 use self::usage::{Totals, Usage};
 
 /// The lateness that the rate aims for. It is more than a leader can add without being replaced (rule L4).
@@ -36,11 +41,8 @@ const LASTING: Duration = Duration::from_millis(1500);
 /// network's, cannot drive the rate to nothing.
 const LEAST_BACKLOG: f64 = 96.0 * ENTRY_WEIGHT as f64;
 
-/// A pool with less than this shows no overload, and refuses nobody for one.
+/// A pool with less than this shows no overload.
 const LONG_BACKLOG: f64 = 256.0 * ENTRY_WEIGHT as f64;
-
-/// A connection's last update, and its last offence, are remembered for this many times [`LASTING`].
-const MEMORY: u32 = 40;
 
 /// A sponsor's users in one ring.
 pub(crate) type Group = (RingId, PublicKey);
@@ -49,8 +51,16 @@ pub(crate) type Group = (RingId, PublicKey);
 pub(crate) struct FairRate {
     groups: BTreeMap<Group, Usage>,
     rings: BTreeMap<RingId, Ring>,
-    listeners: BTreeMap<Link, Vec<Listener>>,
+    connections: BTreeMap<Link, Connection>,
+    rooms: BTreeMap<(RingId, Account), Room>,
+    bystanders: Bystanders,
     totals: Totals,
+    /// How many updates a second leave our pools with an outcome.
+    settled: Rate,
+    /// The most updates a second that were sent in a surge, and that were settled, since updates were last prompt.
+    most_sent: f64,
+    most_settled: f64,
+    is_any_room_crowded: bool,
     stamps: Lateness,
     last_surge: Option<Instant>,
     looked: Instant,
@@ -62,7 +72,11 @@ pub(crate) struct FairRate {
 struct Ring {
     /// How long a block should take.
     on_time: Duration,
+    /// How long we hold an update while no room is crowded.
+    usual: Option<Duration>,
     has_a_quorum: bool,
+    /// When an update last left its pool with an outcome.
+    moved: Instant,
     looked: Instant,
     is_limited: bool,
 }
@@ -76,14 +90,6 @@ pub(crate) struct Spending {
     pub weight: usize,
 }
 
-/// What becomes of a client's update.
-pub(crate) enum Verdict {
-    Take,
-    Refuse,
-    /// Refuse it, and read little more of its connection, which ignores the rate.
-    Blame,
-}
-
 impl FairRate {
     pub fn on_certified(&mut self, now: Instant, spending: Spending) {
         let Spending { ring, project, user, weight } = spending;
@@ -91,61 +97,87 @@ impl FairRate {
     }
 
     /// An update that we held has its outcome.
-    pub fn on_settled(&mut self, now: Instant, spending: Spending, held_for: Duration) {
+    pub fn on_settled(
+        &mut self,
+        now: Instant,
+        spending: Spending,
+        sender: Option<Account>,
+        held_for: Duration,
+    ) {
         let usage = self.groups.entry((spending.ring, spending.user.sponsor)).or_default();
         usage.on_settled(now, spending.weight, held_for);
+        let ring = self.rings.entry(spending.ring).or_default();
+        ring.moved = now;
+        self.settled.add(now, 1);
+        let Some(sender) = sender else { return };
+        let room = self.rooms.entry((spending.ring, sender)).or_default();
+        room.on_settled(now, spending.weight);
+        if !room.is_crowded() {
+            let usual = ring.usual.get_or_insert(held_for.min(ring.on_time));
+            self.bystanders.on_settled(held_for, *usual);
+            if !self.is_any_room_crowded {
+                *usual = (*usual * 31 + held_for) / 32;
+            }
+        }
     }
 
-    /// Judges an update of whose author the pool holds `held` already. Its connection is told of the rate from now on.
+    /// Whether to read an update for a ring, whose pool holds this much from the connection's sender, and this much else.
+    /// A ring that stands still would hold up the connection's updates to all others.
+    pub fn has_room(
+        &mut self,
+        now: Instant,
+        link: Link,
+        group: (RingId, Account),
+        (held, rest): (usize, usize),
+    ) -> bool {
+        self.connections.entry(link).or_default().sender = Some(group.1);
+        let ring = self.rings.entry(group.0).or_default();
+        if held + rest == 0 {
+            ring.moved = now;
+        }
+        now.since(ring.moved) > LASTING
+            || self.rooms.entry(group).or_default().is_open(now, ring.on_time, held, rest)
+    }
+
+    /// From now on the update's connection is told of the rate. Returns its sender.
     pub fn on_update(
         &mut self,
         now: Instant,
         link: Link,
         spending: Spending,
-        held: usize,
         out: &mut Vec<Action>,
-    ) -> Verdict {
-        let Spending { ring, project, user, weight } = spending;
-        let (group, on_the_way) = ((ring, user.sponsor), self.stamps.of(link));
-        let is_hoarding = self.is_hoarding(now, group, held);
+    ) -> Option<Account> {
+        let Spending { ring, project, user, .. } = spending;
+        let group = (ring, user.sponsor);
         self.groups.entry(group).or_default();
-        let listeners = self.listeners.entry(link).or_default();
-        let listener = match listeners.iter().position(|it| (it.group, it.project) == (group, project)) {
-            Some(at) => &mut listeners[at],
-            None => listeners.push_mut(Listener::new(now, group, project, user.key)),
-        };
-        listener.last_update = (user.key, now);
-        out.extend(listener.reply(now).map(|rate| word(link, listener, rate)));
-        let is_at_it_again = listener.offended.is_some() && held as f64 > LEAST_BACKLOG / 4.0;
-        if !is_hoarding && !is_at_it_again {
-            Verdict::Take
-        } else if listener.on_refused(now, weight, on_the_way) {
-            Verdict::Blame
-        } else {
-            Verdict::Refuse
-        }
+        let connection = self.connections.entry(link).or_default();
+        out.extend(connection.on_update(now, group, project, user.key).map(|word| send(link, word)));
+        connection.sender
     }
 
-    /// Whether a user's sponsor has seconds of work in the pool, long after the rate was named, and `held` is her part of
-    /// that or more. A client that keeps to the rate sends nothing then.
-    pub fn is_hoarding(&self, now: Instant, group: Group, held: usize) -> bool {
-        self.groups.get(&group).is_some_and(|usage| {
-            usage.limited_since.is_some_and(|since| now.since(since) > LASTING)
-                && usage.held as f64 > LONG_BACKLOG.max(self.totals.heaviest * LASTING.as_secs_f64())
-                && 2.0 * held as f64 * usage.heavy_users() > usage.held as f64
-        })
+    /// Whether some connection has a rate for this ring.
+    pub fn limits(&self, ring: RingId) -> bool {
+        self.rings.get(&ring).is_some_and(|ring| ring.is_limited)
+    }
+
+    /// Whether we name a rate in any ring.
+    pub fn is_limiting(&self) -> bool {
+        self.rings.values().any(|ring| ring.is_limited)
     }
 
     pub fn on_stamps(&mut self, now: Instant, lateness: Lateness) {
         self.stamps.common = (self.stamps.common + lateness.common) / 2;
         self.stamps.links.extend(lateness.links);
-        if lateness.is_surge {
+        // A load that has risen is no surge once the rings have caught up with it.
+        let sent = lateness.surge_per_s.map_or(0.0, f64::from);
+        if sent > 2.0 * self.settled.per_second(now) {
+            self.most_sent = self.most_sent.max(sent);
             self.last_surge = Some(now);
         }
     }
 
     pub fn on_gone(&mut self, link: Link) {
-        self.listeners.remove(&link);
+        self.connections.remove(&link);
     }
 
     /// Looks at one ring, whose members now allow a block this long, and whose pool holds this weight of each sponsor.
@@ -153,17 +185,20 @@ impl FairRate {
         &mut self,
         now: Instant,
         id: RingId,
-        allowed: Duration,
+        on_time: Duration,
         has_a_quorum: bool,
         held: impl Fn(PublicKey) -> usize,
     ) {
-        let is_surge = self.is_surge(now);
+        let is_swamped = self.is_surge(now) || self.most_sent > 2.0 * self.most_settled;
         let ring = self.rings.entry(id).or_default();
         (ring.has_a_quorum, ring.looked) = (has_a_quorum, now);
         let passed = now.since(self.looked);
-        // Busy members allow for the delay that the load causes. Taking that as given would only cause more.
-        let is_loaded = (ring.is_limited || is_surge) && !ring.on_time.is_zero();
-        ring.on_time = if is_loaded { allowed.min(ring.on_time + passed / 128) } else { allowed };
+        // Members allow for the delay that they measure. Noise causes that, and so does a load far beyond what they carry.
+        if is_swamped && !ring.on_time.is_zero() {
+            ring.on_time = on_time.clamp(ring.on_time, ring.on_time + passed / 128);
+        } else {
+            ring.on_time = on_time;
+        }
         let groups = self.groups.range_mut((id, PublicKey([0; 32]))..=(id, PublicKey([u8::MAX; 32])));
         for ((_, sponsor), usage) in groups {
             usage.look(now, held(*sponsor), ring.on_time, fading(passed, LASTING));
@@ -173,8 +208,12 @@ impl FairRate {
     /// Computes every connection's rates, once each ring has been looked at, and pushes those that have changed much.
     pub fn adjust(&mut self, now: Instant, out: &mut Vec<Action>) {
         let passed = now.since(std::mem::replace(&mut self.looked, now));
+        self.adjust_rooms(now, passed);
         if self.is_strained(now) {
+            self.most_settled = self.most_settled.max(self.settled.per_second(now));
             self.adjust_listeners(now, out);
+        } else {
+            (self.most_sent, self.most_settled) = (0.0, 0.0);
         }
         self.stamps.common = self.stamps.common.mul_f64(fading(passed, TARGET * 2));
         self.stamps.links.retain(|_, late| {
@@ -186,11 +225,21 @@ impl FairRate {
         }
     }
 
+    fn adjust_rooms(&mut self, now: Instant, passed: Duration) {
+        let lateness = self.bystanders.look(passed, self.rooms.values().any(Room::can_shrink));
+        self.is_any_room_crowded = self.rooms.values().any(Room::is_crowded);
+        self.rooms.retain(|(ring, _), room| {
+            let Some(ring) = self.rings.get(ring) else { return false };
+            room.adjust(now, passed, ring.on_time, lateness);
+            !room.is_idle(now)
+        });
+    }
+
     /// Whether any connection has a rate, or may come to need one.
     fn is_strained(&self, now: Instant) -> bool {
         let is_late = |lateness: Duration| lateness + self.stamps.common > TARGET / 2;
         self.is_surge(now)
-            || self.groups.values().any(|usage| usage.limited_since.is_some() || is_late(usage.lateness))
+            || self.groups.values().any(|usage| usage.part.is_some() || is_late(usage.lateness))
             || self.stamps.links.values().any(|late| *late > TARGET / 2)
     }
 
@@ -206,32 +255,28 @@ impl FairRate {
             .iter()
             .filter_map(|(group, usage)| Some((*group, self.signal(now, self.rings.get(&group.0)?, usage))));
         let signals = BTreeMap::from_iter(signals);
-        let mut limited = BTreeSet::new();
-        for (link, listeners) in &mut self.listeners {
-            for listener in &mut *listeners {
+        // So there are no more words than updates.
+        let spacing = (self.connections.len() * ENTRY_WEIGHT) as f64 / self.totals.all.max(LEAST_BACKLOG);
+        let mut parts = BTreeMap::<_, (f64, f64)>::new();
+        for (link, connection) in &mut self.connections {
+            for listener in &mut connection.listeners {
                 let Some(signal) = signals.get(&listener.group) else { continue };
-                listener.adjust(
-                    now,
-                    passed,
-                    &Signal { lateness: signal.lateness + self.stamps.of(*link), ..*signal },
-                );
+                let room = connection.sender.and_then(|sender| self.rooms.get(&(listener.group.0, sender)));
+                let is_counted = room.is_some_and(|room| room.has_spilled(now));
+                let on_the_way = if is_counted { self.stamps.common } else { self.stamps.of(*link) };
+                listener.adjust(now, passed, &Signal { lateness: signal.lateness + on_the_way, ..*signal });
                 if listener.rate.is_some() {
-                    limited.insert(listener.group);
+                    let (sum, count) = parts.entry(listener.group).or_default();
+                    (*sum, *count) = (*sum + listener.part, *count + 1.0);
                 }
             }
-            let has_a_rate = listeners.iter().any(|listener| listener.rate.is_some());
-            for listener in listeners {
-                listener.is_beside_a_rate = has_a_rate;
-                out.extend(listener.push(now).map(|rate| word(*link, listener, rate)));
-            }
+            connection.push(now, *link, Duration::from_secs_f64(spacing).min(LASTING), out);
         }
         self.rings.values_mut().for_each(|ring| ring.is_limited = false);
         for (group, usage) in &mut self.groups {
-            if limited.contains(group) {
-                usage.limited_since.get_or_insert(now);
+            usage.part = parts.get(group).map(|(sum, count)| sum / count);
+            if usage.part.is_some() {
                 self.rings.entry(group.0).or_default().is_limited = true;
-            } else {
-                usage.limited_since = None;
             }
         }
     }
@@ -245,12 +290,11 @@ impl FairRate {
         if is_surge && self.totals.held > LONG_BACKLOG {
             lateness = lateness.max(usage.foreseen(now, ring.on_time));
         }
-        let cause = if !ring.has_a_quorum {
-            Cause::Stall
-        } else if is_surge || usage.limited_since.is_some() {
-            Cause::Load
-        } else {
-            Cause::Unknown
+        let cause = match usage.part {
+            _ if !ring.has_a_quorum => Cause::Stall,
+            _ if is_surge => Cause::Surge,
+            Some(part) => Cause::Overload(part),
+            None => Cause::Unknown,
         };
         let most_target = match (is_surge, self.totals.held > LONG_BACKLOG) {
             (true, _) => TARGET,
@@ -258,29 +302,24 @@ impl FairRate {
             (false, false) => Duration::MAX,
         };
         let target = least_target.clamp(TARGET, most_target);
-        Signal { lateness, target, fair: self.totals.heaviest / usage.heavy_users(), cause }
+        Signal { lateness, target, fair: self.totals.fair_for(now, usage), cause }
     }
 
     fn forget(&mut self, now: Instant) {
         let passed = now.since(std::mem::replace(&mut self.faded, now));
-        let is_remembered = |at: Instant| now.since(at) < LASTING * MEMORY;
         self.rings.retain(|_, ring| ring.looked == now);
         self.groups.retain(|(ring, _), usage| {
-            (usage.fade(passed) || usage.held > 0 || usage.limited_since.is_some())
-                && self.rings.contains_key(ring)
+            (usage.fade(passed) || usage.held > 0 || usage.part.is_some()) && self.rings.contains_key(ring)
         });
+        self.connections.retain(|_, connection| connection.forget(now));
         let mut sharers = BTreeMap::<_, u32>::new();
-        self.listeners.retain(|_, listeners| {
-            listeners.retain(|listener| is_remembered(listener.last_update.1));
-            for Listener { group, project, last_update: (author, at), offended, .. } in &mut *listeners {
-                offended.take_if(|at| !is_remembered(*at));
-                if now.since(*at) < LASTING * 2 {
-                    *sharers.entry((group.0, *project, *author)).or_default() += 1;
-                }
-            }
-            !listeners.is_empty()
-        });
-        for listener in self.listeners.values_mut().flatten() {
+        let listeners = self.connections.values().flat_map(|connection| &connection.listeners);
+        for Listener { group, project, last_update: (author, _), .. } in
+            listeners.filter(|it| it.is_active(now))
+        {
+            *sharers.entry((group.0, *project, *author)).or_default() += 1;
+        }
+        for listener in self.connections.values_mut().flat_map(|connection| &mut connection.listeners) {
             let user = (listener.group.0, listener.project, listener.last_update.0);
             listener.sharers = sharers.get(&user).copied().unwrap_or(1);
         }
@@ -292,7 +331,45 @@ fn fading(passed: Duration, half_life: Duration) -> f64 {
     (-passed.div_duration_f64(half_life)).exp2()
 }
 
-fn word(link: Link, listener: &Listener, weight_per_s: u32) -> Action {
-    let rate = Reply::Rate { ring: listener.group.0, project: listener.project, weight_per_s };
-    Action::Send(Peer::Client(link), Message::Reply(Tag(0), rate))
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RING: RingId = RingId(1);
+    const ON_TIME: Duration = Duration::from_millis(200);
+
+    fn user(nth: u8) -> KnownUser {
+        KnownUser::alone(PublicKey([nth; 32]))
+    }
+
+    /// How many saves user 1 may have in a pool that holds one of another's.
+    fn room(rate: &mut FairRate, now: Instant) -> Option<usize> {
+        let (link, sender) = (Link { number: 1, key: user(1).key }, (RING, Account::User(user(1))));
+        (1..9999).find(|saves| !rate.has_room(now, link, sender, (saves * ENTRY_WEIGHT, ENTRY_WEIGHT)))
+    }
+
+    /// For 3 s, user 2's saves take this long, while user 1 keeps her room full or sends nothing.
+    fn pass(rate: &mut FairRate, now: &mut Instant, wait: Duration, is_full: bool) {
+        let spending = Spending { ring: RING, project: ProjectId(1), user: user(2), weight: ENTRY_WEIGHT };
+        for _ in 0..30 {
+            *now = *now + Duration::from_millis(100);
+            rate.on_settled(*now, spending, Some(Account::User(user(2))), wait);
+            if is_full {
+                room(rate, *now);
+            }
+            rate.look_at(*now, RING, ON_TIME, true, |_| 0);
+            rate.adjust(*now, &mut Vec::new());
+        }
+    }
+
+    #[test]
+    fn a_full_room_shrinks_while_bystanders_are_late_and_holds_nothing_up_in_a_ring_that_stands_still() {
+        let (mut rate, mut now) = (FairRate::default(), Instant::default());
+        let phases = [(1, false), (1, true), (2, true), (1, false)].map(|(times, is_full)| {
+            pass(&mut rate, &mut now, ON_TIME * times, is_full);
+            room(&mut rate, now)
+        });
+        assert_eq!(phases, [512, 512, 32, 512].map(Some));
+        assert_eq!(room(&mut rate, now + 2 * LASTING), None);
+    }
 }

@@ -36,8 +36,8 @@ pub(super) struct Usage {
     pub lateness: Duration,
     /// The weight in our pool.
     pub held: usize,
-    /// Since when some connection has had a rate for these users.
-    pub limited_since: Option<Instant>,
+    /// If some connections have a rate for these users: the mean of their multiples of the fair one.
+    pub part: Option<f64>,
 }
 
 impl Usage {
@@ -79,6 +79,11 @@ impl Usage {
         Duration::from_secs_f64(self.held as f64 / hoped).saturating_sub(on_time)
     }
 
+    /// The weight a second that these users ask for, as far as we can see.
+    fn demand(&self, now: Instant) -> f64 {
+        self.certified.per_second(now) + self.held as f64 / TARGET.as_secs_f64()
+    }
+
     /// Lets the users' parts fade for this long. Returns whether any is left.
     pub fn fade(&mut self, time: Duration) -> bool {
         let left = (-time.as_secs_f64() / USERS_MEMORY_S).exp();
@@ -93,7 +98,7 @@ impl Usage {
 
     /// Among how many equal users the sponsor's weight would be spread as it is. If each sends no more than a share divided
     /// by this, they send no more than the share together.
-    pub fn heavy_users(&self) -> f64 {
+    fn heavy_users(&self) -> f64 {
         (self.sum * self.sum / self.squares.max(1.0)).max(1.0)
     }
 }
@@ -105,10 +110,19 @@ pub(super) struct Totals {
     /// The weight in our pools.
     pub held: f64,
     /// What the heaviest sponsor has in one ring. If that were everyone's limit, the rings would carry what they do.
-    pub heaviest: f64,
+    heaviest: f64,
+    /// The highest [demand](Usage::demand).
+    most_demand: f64,
 }
 
 impl Totals {
+    /// The rate for each of a sponsor's users at which the rings would go on carrying what they do. Users send at random times,
+    /// so it would hold back some of a sponsor's who is far under her share. Hers is that much higher.
+    pub fn fair_for(&self, now: Instant, usage: &Usage) -> f64 {
+        let lightness = (self.most_demand / (2.0 * (usage.demand(now) + NOISE))).max(1.0);
+        self.heaviest * lightness / usage.heavy_users()
+    }
+
     pub fn of<'a>(now: Instant, usages: impl Iterator<Item = &'a Usage>) -> Self {
         let mut totals = Self::default();
         let mut sum = 0.0;
@@ -118,6 +132,7 @@ impl Totals {
             totals.all += certified;
             totals.held += usage.held as f64;
             totals.heaviest = totals.heaviest.max(certified - NOISE);
+            totals.most_demand = totals.most_demand.max(usage.demand(now));
             sum += usage.sum;
             squares += usage.sum * usage.sum;
         }

@@ -90,6 +90,10 @@ pub(super) struct CatchUp {
     pub has_given_up_replay: bool,
     /// Since when we have been far behind, with no other member to ask.
     alone_since: Option<Instant>,
+    /// Set from the start of a replay until its last range is final.
+    pub is_in_the_past: bool,
+    /// Whether the replay waits for a checkpoint (rule X5).
+    pub is_paused: bool,
     /// Whether a replayed block has come without some of its content.
     pub has_left_content_out: bool,
     /// Selects the peer to ask, and rises with each failure.
@@ -275,6 +279,11 @@ impl Replica {
         } else if self.is_far_behind() && self.catch_up.ranges.is_none() {
             ctx.rare(self.ring(), RareEvent::ReplayedBlocks);
             self.catch_up.ranges = Some(Ranges::small(ctx.instant(), ctx.orphan_bytes));
+            self.catch_up.is_in_the_past = true;
+        }
+        if self.catch_up.is_in_the_past && self.catch_up.ranges.is_none() {
+            self.catch_up.is_in_the_past = false;
+            self.publish(ctx, Vec::new());
         }
         if !self.wants_a_seat() {
             return;
@@ -420,19 +429,16 @@ impl Replica {
     fn wanted(&self) -> Option<Wanted> {
         let locks = self.pbft.lock().into_iter().chain(self.pbft.candidate_bases());
         let prepared = locks.filter(|lock| self.blocks.lacks(lock)).map(|lock| &lock.header);
-        let certified = self.catch_up.goal.iter().map(|goal| &goal.header);
         let chosen =
             self.catch_up.choices.due(self.pbft.committee().members.len(), |it| self.blocks.lacks(it));
-        let vouched = chosen
-            .map(|it| &it.header)
-            .into_iter()
-            .chain(certified)
-            .chain(prepared)
-            .map(BlockId::from)
-            .chain(self.pbft.state().tip);
+        let chosen = chosen.map(|it| (BlockId::from(&it.header), Origin::Vouched));
+        let certified =
+            self.catch_up.goal.iter().map(|goal| (BlockId::from(&goal.header), Origin::Certified));
+        let vouched = prepared.map(BlockId::from).chain(self.pbft.state().tip);
         let unvouched = self.pbft.highest_with_honest_vote().into_iter().chain(self.pbft.last_proposal());
-        let mut all =
-            vouched.map(|tip| (tip, Origin::Vouched)).chain(unvouched.map(|tip| (tip, Origin::Fetched)));
+        let mut all = (chosen.into_iter().chain(certified))
+            .chain(vouched.map(|tip| (tip, Origin::Vouched)))
+            .chain(unvouched.map(|tip| (tip, Origin::Fetched)));
         all.find_map(|(tip, origin)| Some(Wanted { hash: self.first_missing(tip.height, tip.hash)?, origin }))
     }
 

@@ -117,6 +117,9 @@ impl Replica {
         if finals.is_empty() {
             return ctx.rare(self.ring(), RareEvent::SawForkedCertificate);
         }
+        if self.catch_up.is_in_the_past {
+            self.blocks.forget_the_past();
+        }
         let period = |time: Time| u128::from(time.0) / LOG_SPACING.as_micros();
         if !logged && period(before) != period(certificate.header.time) {
             ctx.log(self.ring(), ReplicaRecord::QuorumCert(Arc::clone(&certificate.0)));
@@ -177,13 +180,15 @@ impl Replica {
     }
 
     /// Tells the reads and chunks parts of the final state. Until we have caught up after a start (rule R1), and while
-    /// it is damaged, the state is only for other members to copy (rule M6).
+    /// it is damaged, the state is only for other members to copy (rule M6). During a replay no content is fetched
+    /// for it, since a later block may erase that (rule R7).
     pub fn publish(&self, ctx: &mut Ctx, blocks: Vec<Arc<Block>>) {
         let Some(snapshot) = self.snapshot_to_store() else { return };
         if self.restart.is_done() && !self.catch_up.is_damaged() {
+            let held = self.catch_up.is_in_the_past.then(|| Event::Held(snapshot.clone()));
             let event = Event::Certified { snapshot, blocks };
             ctx.out.push(Action::Tell(Part::Reads, event.clone()));
-            ctx.out.push(Action::Tell(Part::Chunks, event));
+            ctx.out.push(Action::Tell(Part::Chunks, held.unwrap_or(event)));
         } else {
             ctx.out.push(Action::Tell(Part::Reads, Event::Held(snapshot.clone())));
             ctx.out.push(Action::Tell(Part::Chunks, Event::Held(snapshot)));

@@ -219,7 +219,7 @@ impl Replica {
     }
 
     fn has_blocks_to_execute(&self) -> bool {
-        self.job.is_none() && self.orphans.any_ready()
+        self.job.is_none() && !self.catch_up.is_paused && self.orphans.any_ready()
     }
 
     /// Whether the timers have only the leader to watch: no request waits, and no block or answer is missing.

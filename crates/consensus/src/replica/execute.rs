@@ -73,6 +73,11 @@ impl Replica {
         if std::mem::take(&mut self.catch_up.revisit) {
             self.agree(ctx, |pbft, ctx| pbft.prepare(ctx));
         }
+        // A replay makes new nodes as fast as it can, and nobody waits for its votes.
+        self.catch_up.is_paused = self.catch_up.is_in_the_past && *ctx.checkpoint_is_overdue;
+        if self.catch_up.is_paused {
+            return;
+        }
         let mut work = 0;
         while work < WORK_PER_POLL * ctx.tick.patience()
             && self.job.is_none()
@@ -330,11 +335,11 @@ fn check(
 ) -> Result<Executed, Error> {
     let FullBlock { block, contents } = &orphan.full_block;
     let executed = match orphan.origin {
-        Origin::Vouched | Origin::Old => rules.replay(header, state, block),
+        Origin::Vouched | Origin::Certified => rules.replay(header, state, block),
         Origin::Proposed | Origin::Fetched => rules.check(header, state, block),
     }?;
     let whole = saved_inline(block, &executed).all(|(index, _, content)| match contents.get(index) {
-        Some(bytes) if bytes.is_empty() && content.size > 0 => orphan.origin == Origin::Old,
+        Some(bytes) if bytes.is_empty() && content.size > 0 => orphan.origin == Origin::Certified,
         bytes => bytes.map(Inline::describe) == Some(content),
     });
     if whole { Ok(executed) } else { Err(Invalid::Content.into()) }

@@ -9,10 +9,12 @@ use keel_proof::{Certificate, Height, Invalid, ServerId, Verified};
 use keel_wire::consensus::{FullBlock, ToMember};
 
 use super::Replica;
-use crate::blocks::block_tree::RECENT;
 use crate::blocks::orphans::{Origin, full_block_bytes};
 use crate::blocks::ranges::{Failure, Peer};
 use crate::ctx::Ctx;
+
+/// What an entry adds to a range's size, beyond its bytes. Each keeps its own paths of the map until its range is final.
+const ENTRY_BYTES: usize = 1024;
 
 impl Replica {
     /// Requests as many ranges as there is room for. Goes back to fetching by hash once no final block is missing,
@@ -24,6 +26,9 @@ impl Replica {
         if *ctx.waits_for_checkpoint {
             ranges.excuse_delay(ctx.instant());
             return self.catch_up.ranges = Some(ranges);
+        }
+        if self.catch_up.is_paused {
+            ranges.excuse_delay(ctx.instant());
         }
         ranges.fail_silent_peers(ctx.instant());
         // If a block of an arrived range is missing, it came with the wrong content or found no room, and was dropped.
@@ -79,7 +84,6 @@ impl Replica {
         // The peer's blocks may be of a branch that ours has left (rule F6).
         let is_forked = above == self.blocks.height()
             && full_blocks.first().is_some_and(|first| !self.blocks.holds(&first.block.header.parent));
-        let newest = self.certified_time();
         let Some(ranges) = self.catch_up.ranges.as_mut().filter(|ranges| ranges.expects(from, above)) else {
             return Ok(());
         };
@@ -90,12 +94,11 @@ impl Replica {
         if let Some(Ok(certificate)) = &checked
             && !is_forked
         {
-            let bytes = full_blocks.iter().map(full_block_bytes).sum();
+            let weight = |it: &FullBlock| full_block_bytes(it) + ENTRY_BYTES * it.block.batch.entries.len();
+            let bytes = full_blocks.iter().map(weight).sum();
             ranges.on_arrived(ctx.instant(), above, certificate.clone(), bytes);
             for full_block in full_blocks {
-                let header = &full_block.block.header;
-                let origin = if newest.since(header.time) > RECENT { Origin::Old } else { Origin::Vouched };
-                self.receive(header.hash(), full_block, origin, from);
+                self.receive(full_block.block.header.hash(), full_block, Origin::Certified, from);
             }
             ctx.rare(self.ring(), RareEvent::FetchedBlocks);
             self.finalize_ranges(ctx);

@@ -37,6 +37,14 @@ const IDS_IN_A_MESSAGE: usize = 256;
 
 const EPOCH_REQUEST_LIFETIME: Duration = Duration::from_secs(30);
 
+/// How much of our guaranteed share a request may fill.
+#[derive(Clone, Copy)]
+pub(super) enum Share {
+    Usual,
+    /// A little more, for our own site's users, outside an overload. The home's users may all have us as their witness, and keep the share full.
+    Stretched,
+}
+
 impl Replica {
     pub(super) fn hold_as_witness(&mut self, ctx: &mut Ctx, request: RequestKey, client: SiteId) {
         let delay = ctx.delay.on_a_save(ctx.instant(), self.pbft.committee()) / 2;
@@ -44,7 +52,12 @@ impl Replica {
         let grains = due.0.as_nanos().next_multiple_of(HOLD_GRAIN.as_nanos());
         self.pool.hold(request, Instant(Duration::from_nanos_u128(grains)));
         if self.pacemaker.leader_is_neglectful() {
-            self.forward_and_relay(ctx, request);
+            let is_local = self.pbft.committee().member(self.me).is_ok_and(|seat| seat.site == client);
+            let share =
+                if is_local && !ctx.rate.limits(self.ring()) { Share::Stretched } else { Share::Usual };
+            if self.forward_within(ctx, request, share) && self.pacemaker.take_sample(ctx.instant()) {
+                self.relay(ctx, request);
+            }
         }
     }
 
@@ -64,7 +77,12 @@ impl Replica {
             let pending = self.pool.get(&request);
             let was_neglected = pending.is_some() && !self.is_proposed(&request);
             self.pacemaker.on_witnessed(was_neglected);
-            if was_neglected {
+            if was_neglected && pending.is_some_and(Pending::is_only_named) {
+                // The id went at once, and may have reached the leader before the client's copy. A busy leader ignores ids.
+                if !self.pacemaker.leader_is_busy() {
+                    self.pool.unannounced.push(request);
+                }
+            } else if was_neglected {
                 self.forward_and_relay(ctx, request);
             } else if pending.is_some_and(|pending| pending.forwarded.is_none()) {
                 self.time_proposed(ctx, request);
@@ -143,6 +161,10 @@ impl Replica {
     /// Starts timing the leader on a pooled request, at most once in each view. Returns whether the leader had to
     /// be told of the request.
     pub(super) fn forward(&mut self, ctx: &mut Ctx, request: RequestKey) -> bool {
+        self.forward_within(ctx, request, Share::Usual)
+    }
+
+    fn forward_within(&mut self, ctx: &mut Ctx, request: RequestKey, share: Share) -> bool {
         let Some(pending) = self.pool.get(&request).filter(|pending| pending.forwarded.is_none()) else {
             return false;
         };
@@ -150,7 +172,7 @@ impl Replica {
             self.time_proposed(ctx, request);
             return false;
         }
-        let class = self.class_of(ctx, pending);
+        let class = self.class_of(ctx, pending, share);
         let is_owed_room = self.is_owed_room(pending);
         match class {
             Class::Guaranteed => {
@@ -193,7 +215,7 @@ impl Replica {
         let is_due = self.pool.get(&request).is_some_and(|pending| {
             pending.forwarded.is_some()
                 && !pending.is_guaranteed()
-                && self.class_of(ctx, pending) == Class::Guaranteed
+                && self.class_of(ctx, pending, Share::Usual) == Class::Guaranteed
         });
         if is_due && self.pbft.leader() != self.me && !self.is_proposed(&request) {
             self.promote(ctx, request);
@@ -208,14 +230,14 @@ impl Replica {
     }
 
     /// A guarantee must not put a request ahead of the one that it follows, or its whole run is refused (rule X6).
-    fn class_of(&self, ctx: &Ctx, pending: &Pending) -> Class {
+    fn class_of(&self, ctx: &Ctx, pending: &Pending, share: Share) -> Class {
         if let keel_proof::Op::After(after) = pending.update.entry.signed.request.op.unprovided()
             && self.pool.get(&after.earlier).is_some_and(|earlier| !earlier.is_guaranteed())
             && !self.is_proposed(&after.earlier)
         {
             return Class::BestEffort;
         }
-        self.class_to_forward(ctx, &pending.account, pending.weight)
+        self.class_to_forward(ctx, &pending.account, pending.weight, share)
     }
 
     /// Whether we can guarantee a request (rule L2). It must fit in our share whole, unless it is alone there.
@@ -223,10 +245,21 @@ impl Replica {
     ///
     /// The administrators' requests need no room in our share, since a faulty leader can keep the share full of its
     /// own requests.
-    pub(super) fn class_to_forward(&self, ctx: &Ctx, account: &Account, weight: usize) -> Class {
+    pub(super) fn class_to_forward(
+        &self,
+        ctx: &Ctx,
+        account: &Account,
+        weight: usize,
+        share: Share,
+    ) -> Class {
         let fits_in_share = || {
             let used = self.pool.weight_guaranteed_by(self.me);
-            used == 0 || used + weight <= self.pacemaker.guaranteed_share(&self.pacemaker_ctx(ctx))
+            let usual = self.pacemaker.guaranteed_share(&self.pacemaker_ctx(ctx));
+            let room = match share {
+                Share::Usual => usual,
+                Share::Stretched => usual + LEAST_GUARANTEED / 2,
+            };
+            used == 0 || used + weight <= room
         };
         if account.can_be_guaranteed(weight)
             && self.pool.may_guarantee_to(account)

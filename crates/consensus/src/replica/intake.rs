@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, Executed, weight};
-use keel_machine::admission::KnownUser;
-use keel_machine::{Instant, Link, Peer};
+use keel_machine::admission::{Account as Sender, KnownUser};
+use keel_machine::{Instant, Link};
 use keel_proof::catalog::USERS;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
 use keel_proof::{
@@ -18,11 +18,12 @@ use keel_wire::consensus::{Intent, ReplyTo, Update};
 use keel_wire::reply::{Declined, Reply, millis};
 
 use super::Replica;
+use super::forward::Share;
 use crate::ctx::Ctx;
 use crate::pacemaker::is_by_a_writer;
 use crate::pool::waiters::Waiter;
 use crate::pool::{Account, Class};
-use crate::rate::{Spending, Verdict};
+use crate::rate::{FairRate, Spending};
 
 /// How many requests a member may guarantee whatever they weigh: one that is alone in its share, two of the
 /// administrators', and one that it has promoted.
@@ -86,6 +87,8 @@ impl Replica {
         let source = Source::client(ctx, link, intent, patience_ms);
         let is_open = match intent {
             Intent::Witness { .. } if !self.is_decided(&request) => self.is_member(),
+            // In an overload many copies come after the outcome, and the answers would make the next ones later still.
+            Intent::Witness { .. } if ctx.rate.limits(self.ring()) => false,
             // A witness answers only a copy that comes after the outcome, since the client may have missed that.
             Intent::Order | Intent::Witness { .. } | Intent::Forward => self.wait(ctx, request, waiter),
         };
@@ -159,7 +162,7 @@ impl Replica {
             && let Account::User(user) = pending.account
         {
             let (now, spending) = (ctx.instant(), self.spending(user, &pending.update.entry));
-            ctx.rate.on_settled(now, spending, now.since(pending.arrived));
+            ctx.rate.on_settled(now, spending, pending.sender, now.since(pending.arrived));
         }
     }
 
@@ -167,24 +170,21 @@ impl Replica {
         Spending { ring: self.ring(), project: entry.signed.request.key.project, user, weight: weight(entry) }
     }
 
-    /// Rule L10: refuses a client's request if its author is far beyond the rate.
-    fn check_rate(
+    /// Rule L10: whether to read another update from this connection, which is charged to this group.
+    pub fn has_room_for(&self, now: Instant, rate: &mut FairRate, link: Link, sender: Sender) -> bool {
+        rate.has_room(now, link, (self.ring(), sender), self.pool.weight_from(sender))
+    }
+
+    /// Rule L10: has a writer's connection told of the rate. Returns the group that the connection is charged to.
+    fn note_for_the_rate(
         &self,
         ctx: &mut Ctx,
         source: Source,
         account: Account,
         entry: &Entry,
-    ) -> Result<(), Declined> {
-        let (Source::Client { link, .. }, Account::User(user)) = (source, account) else { return Ok(()) };
-        let (spending, held) = (self.spending(user, entry), self.pool.weight_of(&account));
-        match ctx.rate.on_update(ctx.now.instant, link, spending, held, ctx.out) {
-            Verdict::Take => return Ok(()),
-            Verdict::Refuse => {}
-            Verdict::Blame => {
-                ctx.blame(Peer::Client(link), Invalid::Malformed("updates far beyond the rate"))
-            }
-        }
-        Err(Declined::Busy)
+    ) -> Option<Sender> {
+        let (Source::Client { link, .. }, Account::User(user)) = (source, account) else { return None };
+        ctx.rate.on_update(ctx.now.instant, link, self.spending(user, entry), ctx.out)
     }
 
     pub fn on_await(
@@ -283,7 +283,7 @@ impl Replica {
             return Err(Declined::Provisional);
         }
         let account = self.account_of(ctx, &update.entry);
-        self.check_rate(ctx, source, account, &update.entry)?;
+        let sender = self.note_for_the_rate(ctx, source, account, &update.entry);
         let needs_guarantee =
             self.check_room(ctx, &account, weight(&update.entry), source)? == Class::Guaranteed;
         // An exhausted disk takes no save at all, since we store what is in the pool whenever we come to lead, and even an
@@ -293,7 +293,7 @@ impl Replica {
         }
         let leads = self.pbft.leader() == self.me;
         self.pool.insert(ctx.instant(), request, update, account);
-        self.pool.set_patience(&request, source.until());
+        self.pool.set_source(&request, sender, source.until());
         match source {
             _ if leads => self.pool.enqueue(request),
             Source::Client { .. } if needs_guarantee => self.forward_and_relay(ctx, request),
@@ -343,10 +343,6 @@ impl Replica {
         source: Source,
     ) -> Result<(), Declined> {
         let Some(writer) = self.writer(project, author) else { return Ok(()) };
-        let held = self.pool.weight_of(&Account::User(writer));
-        if ctx.rate.is_hoarding(ctx.now.instant, (self.ring(), writer.sponsor), held) {
-            return Err(Declined::Busy);
-        }
         self.check_room(ctx, &Account::User(writer), ENTRY_WEIGHT, source).map(drop)
     }
 
@@ -368,7 +364,7 @@ impl Replica {
             Source::Client { .. } if leads || pool.guarantees_by(self.me) >= GUARANTEES_OF_ANY_WEIGHT => {
                 Class::BestEffort
             }
-            _ => self.class_to_forward(ctx, account, weight),
+            _ => self.class_to_forward(ctx, account, weight, Share::Usual),
         };
         if class == Class::Guaranteed && pool.has_room(account, weight, class) {
             return Ok(class);

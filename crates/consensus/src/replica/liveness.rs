@@ -51,6 +51,10 @@ impl Replica {
         self.proposer.is_some() && self.certified_updates.per_second(now) >= WORTH_A_PULSE
     }
 
+    pub fn own_health(&self, ctx: &Ctx) -> Health {
+        self.pacemaker.own_health(&self.pacemaker_ctx(ctx))
+    }
+
     pub fn health_for_readers(&self, ctx: &Ctx) -> Health {
         self.pacemaker.health_for_readers(&self.pacemaker_ctx(ctx))
     }

@@ -255,6 +255,11 @@ impl Replica {
             && (self.catch_up.ranges.is_some() || !self.catch_up.is_copying())
     }
 
+    /// Whether a replay has begun and not ended.
+    pub fn is_in_the_past(&self) -> bool {
+        self.catch_up.is_in_the_past
+    }
+
     /// Whether some server may be catching up with the ring. Just after a start we cannot tell.
     pub fn has_stragglers(&self, now: Instant) -> bool {
         !self.restart.is_done() || self.pacemaker.peers().any_straggles(now)

@@ -58,14 +58,18 @@ impl Replica {
         }
     }
 
-    /// Starts to prefetch the orphans that are next to be executed.
+    /// Starts to prefetch the orphans that are next to be executed. A replay does so even from the page cache, since its one
+    /// thread would otherwise spend half its time reading and hashing nodes.
     pub(super) fn prefetch_orphans(&mut self, ctx: &mut Ctx) {
         let executing = self.last_executing();
-        if !self.orphans.any_unblocked() && executing.is_none() || !ctx.context.disk.is_cold() {
+        let is_worthwhile = self.catch_up.is_in_the_past || ctx.context.disk.is_cold();
+        if !self.orphans.any_unblocked() && executing.is_none() || !is_worthwhile {
             return;
         }
-        let base = Arc::new(self.base(ctx, self.blocks.last()));
         for (hash, block) in self.orphans.next_to_prefetch(executing, 2 * LOOKAHEAD) {
+            // The block may be of an epoch that has ended since.
+            let Some(rules) = self.rules_for(ctx, &block) else { continue };
+            let base = Arc::new(Base { rules, ..self.base(ctx, self.blocks.last()) });
             let (orphan, lookups) = (Prefetching::Orphan(self.ring(), hash), base.dry_runs(&block).collect());
             if ctx.prefetcher.start(orphan, 0, lookups, ctx.out).is_none() {
                 self.orphans.begin_prefetch(hash);

@@ -10,7 +10,7 @@ use keel_execution::{Draft, ENTRY_WEIGHT, Error, Executed, QUIET_SPACING, has_ba
 use keel_machine::{IDLE_BLOCK_INTERVAL, Instant, idle_block_interval};
 use keel_proof::limits::BATCH_BYTES;
 use keel_proof::map::MissingNode;
-use keel_proof::{Height, RequestKey, Time};
+use keel_proof::{Height, RequestKey};
 use keel_wire::consensus::{FullBlock, ToMember, Update};
 
 use super::offload::{End, reach};
@@ -93,7 +93,7 @@ impl Replica {
     pub fn on_watched(&mut self, ctx: &Ctx, time: Duration) {
         self.watched_until = self.watched_until.max(ctx.instant() + time);
         if let Some(proposer) = &mut self.proposer {
-            let soon = ctx.instant() + until_idle_block(ctx.now.time, IDLE_BLOCK_INTERVAL);
+            let soon = ctx.instant() + until_idle_block(ctx, IDLE_BLOCK_INTERVAL);
             proposer.next_idle_block = proposer.next_idle_block.min(soon);
         }
     }
@@ -157,7 +157,7 @@ impl Replica {
             // If our link makes the blocks late, larger ones would only overflow it.
             proposer.most_late_spacing =
                 self.pacemaker.time_to_gather() * u32::from(ctx.context.uplink.limit(now).is_none());
-            proposer.next_idle_block = now + until_idle_block(time, interval);
+            proposer.next_idle_block = now + until_idle_block(ctx, interval);
             proposer.backlog_since = is_full.then(|| proposer.backlog_since.unwrap_or(now));
         }
         let ahead = self.job_to_follow().map(|(_, end)| Arc::clone(end));
@@ -273,9 +273,7 @@ fn fill(mut draft: Draft, updates: Vec<(RequestKey, Update)>) -> Result<Filled, 
     Ok(Filled { full_block: FullBlock { block: Arc::new(block), contents }, executed, invalid, left_over })
 }
 
-/// The time until an idle ring's next empty block. Those blocks fall on the clock's whole seconds, so that the
-/// blocks of many rings share syncs, signatures and packets.
-fn until_idle_block(time: Time, interval: Duration) -> Duration {
-    let past = Duration::from_micros(time.0 % interval.as_micros() as u64);
-    (interval - past).max(IDLE_BLOCK_INTERVAL / 2)
+/// The time until an idle ring's next empty block.
+fn until_idle_block(ctx: &Ctx, interval: Duration) -> Duration {
+    keel_machine::until_idle_block(&ctx.context.directory, ctx.context.me, ctx.now.time, interval)
 }

@@ -204,7 +204,7 @@ impl Replica {
             // A record that fails here is simply not recovered. What it held is fetched from the other members.
             match record {
                 ReplicaRecord::Block(block) => self.recover_block(ctx, block, Origin::Vouched),
-                ReplicaRecord::PartialBlock(block) => self.recover_block(ctx, block, Origin::Old),
+                ReplicaRecord::PartialBlock(block) => self.recover_block(ctx, block, Origin::Certified),
                 ReplicaRecord::VoteState(vote_state) => logged_state = Some(vote_state),
                 ReplicaRecord::QuorumCert(quorum) => self.recover_quorum_cert(ctx, quorum),
                 ReplicaRecord::EpochChange(epoch_change) => {
@@ -290,13 +290,13 @@ impl Replica {
             && let Some((rules, parent)) =
                 self.rules_for(ctx, &block).zip(self.blocks.executed(&block.header.parent))
             && let Ok(executed) = rules.replay(&parent.header, &parent.state, &block)
-            && (origin == Origin::Old
+            && (origin == Origin::Certified
                 || saved_inline(&block, &executed).all(|(_, chunk, _)| ctx.context.disk.keeps(&chunk)))
         {
             pin(ctx, self.ring(), &self.blocks.last().header, &block, &executed);
             let tip = BlockId { height: block.header.height, hash };
             let mut held = Held::new(block, executed, None);
-            held.is_partial = origin == Origin::Old;
+            held.is_partial = origin == Origin::Certified;
             self.blocks.hold(hash, held);
             self.agree(ctx, |pbft, ctx| pbft.on_block_held(ctx, tip));
             self.finalize_known(ctx);

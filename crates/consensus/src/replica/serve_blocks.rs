@@ -5,15 +5,14 @@ use std::collections::BTreeSet;
 use std::iter::successors;
 use std::sync::{Arc, OnceLock};
 
-use keel_machine::{Disk, Lookup, PrefetchClass, Run, kept_runs};
+use keel_execution::Executed;
+use keel_machine::{Disk, Lookup, PrefetchClass, Run, Save, kept_runs};
 use keel_proof::content::ChunkId;
-use keel_proof::state::State;
-use keel_proof::{Blob, Block, Entry, Hash, Header, Height, ServerId};
+use keel_proof::{Blob, Block, Entry, Hash, Height, Outcome, ServerId};
 use keel_wire::consensus::{FullBlock, ToMember};
-use keel_wire::{BLOCK_MEMORY, FRAME_BYTES, PUSH_MEMORY};
+use keel_wire::{BLOCK_MEMORY, FRAME_BYTES, Inline, PUSH_MEMORY};
 
 use super::Replica;
-use crate::blocks::block_tree::RECENT;
 use crate::blocks::orphans::{bytes_with_content, full_block_bytes, memory_with_content};
 use crate::blocks::ranges::RANGES_AHEAD;
 use crate::ctx::{Ctx, Prefetching};
@@ -50,7 +49,10 @@ impl Replica {
             && let Some(left) = room.checked_sub(memory_with_content(block))
         {
             room = left;
-            let full_block = self.full_block(ctx, block);
+            let mut full_block = self.full_block(ctx, block);
+            for index in erased_saves(block, self.blocks.final_outcomes(&next), self.blocks.last()) {
+                full_block.contents[index] = Inline::default();
+            }
             bytes += full_block_bytes(&full_block);
             next = block.header.parent;
             full_blocks.push(full_block);
@@ -77,7 +79,7 @@ impl Replica {
             }
             let runs = self.recent_range(above, up_to);
             if !runs.is_empty() || above >= self.blocks.height() {
-                self.send_range(ctx, to, answer(&*ctx.context.disk, above, runs, &BTreeSet::new()));
+                self.send_range(ctx, to, answer(&*ctx.context.disk, above, runs, self.blocks.last()));
             } else if !self.read_range(ctx, to, above, up_to) {
                 self.catch_up.range_requests.push(request);
             }
@@ -100,11 +102,10 @@ impl Replica {
         let slot = Arc::new(OnceLock::new());
         let work = Prefetching::Range { ring, to, answer: Arc::clone(&slot) };
         let last = self.blocks.last();
-        let (state, header) = (last.state.clone(), last.header.clone());
+        let last = Executed::at(last.header.clone(), last.state.clone());
         let lookup = Lookup::new(move |disk| {
             let runs = fill_answer(kept_runs(disk, ring, above), up_to);
-            let erased = erased_saves(&runs, &state, &header);
-            slot.get_or_init(|| answer(disk, above, runs, &erased));
+            slot.get_or_init(|| answer(disk, above, runs, &last));
         });
         let refused = ctx.prefetcher.start_in(PrefetchClass::Bulk, work, ANSWER_BYTES, vec![lookup], ctx.out);
         *reads += usize::from(refused.is_none());
@@ -152,30 +153,27 @@ fn fill_answer(runs: impl Iterator<Item = Run>, up_to: Height) -> Vec<Run> {
     taken
 }
 
-/// The saves that have been erased by the state at this header, each by its height and its place in the batch. Our
-/// collector may not have found their content yet. A block that the peer may not take for old is left whole.
-fn erased_saves(runs: &[Run], state: &State, header: &Header) -> BTreeSet<(Height, usize)> {
-    let mut erased = BTreeSet::new();
-    for run in runs {
-        for (nth, block) in run.blocks.iter().enumerate() {
-            if header.time.since(block.header.time) > 2 * RECENT {
-                let saves = run.saves(nth).filter(|save| save.is_erased_in(state, &header.range));
-                erased.extend(saves.map(|save| (block.header.height, save.index)));
-            }
-        }
-    }
-    erased
+/// Rule R7: the places in a block's batch of the saves that our final state may have erased. Our collector may not have
+/// found their content yet.
+fn erased_saves(block: &Block, outcomes: &[Outcome], last: &Executed) -> BTreeSet<usize> {
+    let saves =
+        outcomes.iter().enumerate().filter_map(|(index, outcome)| Save::of(block, index, Some(*outcome)));
+    saves
+        .filter(|save| save.may_be_erased_in(&last.state, &last.header.range))
+        .map(|save| save.index)
+        .collect()
 }
 
 /// The answer to a `FetchRange`. Content that we lack, or that is erased, is left empty.
-fn answer(disk: &dyn Disk, above: Height, runs: Vec<Run>, erased: &BTreeSet<(Height, usize)>) -> ToMember {
+fn answer(disk: &dyn Disk, above: Height, runs: Vec<Run>, last: &Executed) -> ToMember {
     let certificate = runs.last().map(|run| run.certificate.clone());
-    let blocks = Vec::from_iter(runs.into_iter().flat_map(|run| run.blocks));
-    let mut chunks = Vec::new();
-    for block in &blocks {
+    let (mut blocks, mut chunks) = (Vec::new(), Vec::new());
+    for (block, outcomes) in runs.into_iter().flat_map(|run| run.blocks.into_iter().zip(run.outcomes)) {
+        let erased = erased_saves(&block, &outcomes, last);
         for (index, entry) in block.batch.entries.iter().enumerate() {
-            chunks.push(kept_inline(disk, entry).filter(|_| !erased.contains(&(block.header.height, index))));
+            chunks.push(kept_inline(disk, entry).filter(|_| !erased.contains(&index)));
         }
+        blocks.push(block);
     }
     let mut read = disk.chunks(&Vec::from_iter(chunks.iter().flatten().copied())).into_iter();
     let mut contents = chunks.iter().map(|chunk| chunk.and_then(|_| read.next()?).unwrap_or_default().into());

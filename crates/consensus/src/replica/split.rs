@@ -37,6 +37,10 @@ impl Replica {
         !self.child_starts.is_empty()
     }
 
+    pub fn has_left_content_out(&self) -> bool {
+        self.catch_up.has_left_content_out
+    }
+
     pub fn take_child_starts(&mut self) -> Vec<ChildStart> {
         std::mem::take(&mut self.child_starts)
     }
@@ -89,8 +93,8 @@ impl Replica {
     }
 
     /// Takes the state at the split, unless we have that state or a later one, or want no seat. Returns whether it
-    /// was taken.
-    pub fn inherit(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) -> bool {
+    /// was taken. It `lacks_content` if the parent's blocks came without some (rule R7).
+    pub fn inherit(&mut self, ctx: &mut Ctx, snapshot: &Snapshot, lacks_content: bool) -> bool {
         // A checkpoint from a fork of the epochs would not fit this replica's log at the next start.
         let header = &snapshot.certificate.header;
         let is_ours = !self.epoch_chain.conflicts_with(&snapshot.epoch_chain)
@@ -98,6 +102,7 @@ impl Replica {
         let wanted =
             is_ours && self.wants_a_seat() && self.blocks.height() < snapshot.certificate.header.height;
         if wanted {
+            self.catch_up.has_left_content_out |= lacks_content;
             self.jump_to(ctx, snapshot);
         }
         wanted

@@ -29,6 +29,9 @@ const UPDATES: u64 = 40_000;
 /// checkpoint is then taken sooner, down to this many updates.
 const LEAST_UPDATES: u64 = 4_000;
 
+/// A replay pauses once this many checkpoints' worth of updates wait for the one that is being stored (rule X5).
+const OVERDUE: u64 = 2;
+
 /// Once this many updates have become final while one checkpoint is being stored, the server executes no more until
 /// that is done (rule X5). Their nodes are only in memory.
 pub const UNSTORED_UPDATES: u64 = 10 * UPDATES;
@@ -54,6 +57,8 @@ pub(crate) struct Checkpoints {
     next_updates: u64,
     /// [`UPDATES`], or fewer on a server with little memory.
     most_updates: u64,
+    /// Whether the store has been told to hurry.
+    is_hurried: bool,
     /// The ticket of the checkpoint whose completion lets us forget the records before the mark.
     marked: Option<Ticket>,
     /// The first states of new child rings. They are stored at once, since a child ring has no log from which to
@@ -77,8 +82,10 @@ impl Checkpoints {
             last: Ticket(0),
             updates: 0,
             last_updates: 0,
-            next_updates: UPDATES,
+            // Nothing shows yet how much memory an update takes.
+            next_updates: LEAST_UPDATES,
             most_updates: UPDATES,
+            is_hurried: false,
             marked: None,
             child_states: Vec::new(),
             due: Some(now + PERIOD * u32::from(phase) / 256),
@@ -92,7 +99,7 @@ impl Checkpoints {
 
     pub fn limit_updates(&mut self, updates: u64) {
         self.most_updates = self.most_updates.min(updates);
-        self.next_updates = self.most_updates;
+        self.next_updates = self.next_updates.min(updates);
     }
 
     /// Starts a checkpoint if one is due.
@@ -105,11 +112,13 @@ impl Checkpoints {
             ctx.rare(RingId::CATALOG, RareEvent::WaitedForCheckpoint);
         }
         *ctx.waits_for_checkpoint = is_late;
-        if self
-            .due
-            .take_if(|due| *due <= ctx.instant() || self.updates + self.next_updates <= updates)
-            .is_none()
-        {
+        let is_full = self.updates + self.next_updates <= updates;
+        let is_hurried = self.due.is_none() && (is_full || replicas.iter().any(Replica::is_in_the_past));
+        if !std::mem::replace(&mut self.is_hurried, is_hurried) && is_hurried {
+            ctx.out.push(Action::Write(Write::HurryCheckpoint));
+        }
+        *ctx.checkpoint_is_overdue = is_hurried && self.updates + OVERDUE * self.next_updates <= updates;
+        if self.due.take_if(|due| *due <= ctx.instant() || is_full).is_none() {
             return;
         }
         (self.last_updates, self.updates) = (updates.saturating_sub(self.updates), updates);

@@ -50,7 +50,7 @@ impl Unreplayed {
         self.drop_replaced(replicas);
         for (ring, blocks) in &self.0 {
             for Logged { block, is_partial, certificate } in blocks.values() {
-                let origin = if *is_partial { Origin::Old } else { Origin::Vouched };
+                let origin = if *is_partial { Origin::Certified } else { Origin::Vouched };
                 replicas.visit(*ring, |replica| {
                     replica.replay_late(ctx, Arc::clone(block), origin, certificate.clone())
                 });

@@ -897,6 +897,31 @@ fn a_witness_names_what_the_leader_neglects_and_sends_it_once_if_asked() {
     assert_eq!(stage.said().filter(|said| matches!(said, ToMember::Forward { .. })).count(), 3);
 }
 
+fn witness(stage: &mut Stage, entry: &Entry) {
+    stage.submit_as(entry.clone(), Intent::Witness { site: SiteId(0), leader: keel_proof::ServerId(0) });
+}
+
+fn times_named(stage: &Stage, entry: &Entry) -> usize {
+    let request = entry.signed.request.request_key();
+    stage.said().filter(|said| matches!(said, ToMember::Have(named) if named.contains(&request))).count()
+}
+
+/// The first id may have come before the client's copy, and a leader that works hard then asks for nothing.
+#[test]
+fn a_witness_that_named_a_request_at_once_names_it_again_when_its_proposal_is_due() {
+    let (mut stage, _) = settled();
+    // The leader neglects two requests, which are all that their author may have guaranteed.
+    for entry in [request(&mut stage), request(&mut stage)] {
+        witness(&mut stage, &entry);
+    }
+    stage.run_for(MOMENT / 3);
+    let entry = request(&mut stage);
+    witness(&mut stage, &entry);
+    assert_eq!(times_named(&stage, &entry), 1);
+    stage.run_for(MOMENT / 3);
+    assert_eq!(times_named(&stage, &entry), 2);
+}
+
 /// The member leads, and nobody votes. The others have no delay of their own.
 #[test]
 fn a_leader_that_lags_alone_hands_over_once_an_honest_member_complains() {

@@ -5,11 +5,13 @@ use std::time::Duration;
 use keel_proof::call::{Action, Call};
 use keel_proof::grant::{GrantChange, MOST_GRANTS, OWN_FOR};
 use keel_proof::provided::{Guard, Names};
+use keel_proof::state::Moment;
 use keel_proof::*;
 
 use crate::ring::*;
 
 const OTHER: u32 = 32;
+const DELETE: Op = Op::Delete { condition: Condition::Always };
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn change(who: u32, folder: &str, right: Option<Right>, until: Option<Time>) -> Op {
@@ -200,12 +202,43 @@ impl Ring {
         assert_eq!(self.run(OWNER, file(""), Op::Grant(Box::new(change))), DONE);
     }
 
-    fn tells(&self, who: u32, query: Query) -> bool {
+    fn told(&self, who: u32, query: Query) -> Option<Found> {
         let state = &self.tip.state;
         assert_eq!(state.right(project().id, &public(who)), Ok(None));
-        let (found, _) = state.prove(&self.tip.header.range, &query).unwrap();
-        let guest = state.guest(project().id, public(who)).unwrap();
-        guest.is_some_and(|guest| guest.may_learn(state, &query, &found).unwrap())
+        let guest = state.guest(project().id, public(who)).unwrap()?;
+        let (found, _) = state.prove(&self.tip.header.range, &guest.query_for(&query)).unwrap();
+        guest.may_learn(state, self.time, &query, &found).unwrap().then_some(found)
+    }
+
+    fn tells(&self, who: u32, query: Query) -> bool {
+        self.told(who, query).is_some()
+    }
+
+    /// The files of her page at this moment, each with its version's number, and where the next page begins.
+    fn page(&self, who: u32, from: &str, limit: u32, moment: Moment) -> (Vec<(String, u64)>, Option<String>) {
+        let (prefix, from) = (file("out/"), from.into());
+        let query = Query::ListAt { prefix, from, delimiter: None, deleted: false, limit, moment };
+        let Some(Found::Page { items, next }) = self.told(who, query) else { panic!("she got no page") };
+        let numbered = |item| match item {
+            Listed::File { path, version } => (path, version.number.0),
+            Listed::Folder { .. } => unreachable!("there is no delimiter"),
+        };
+        (items.into_iter().map(numbered).collect(), next)
+    }
+
+    fn now(&self) -> Moment {
+        Moment::of(&self.tip.header, &Proof::default())
+    }
+
+    /// Runs this for each path, in few blocks.
+    fn for_all(&mut self, paths: &[String], op: &Op) {
+        for paths in paths.chunks(200) {
+            let mut draft = self.draft();
+            for path in paths {
+                assert!(draft.push(self.entry(OWNER, file(path), op.clone())).unwrap().is_applied());
+            }
+            self.commit(draft);
+        }
     }
 
     /// Whether she is served these bytes as a version of that file.
@@ -294,14 +327,13 @@ fn w29_a_link_shows_nothing_that_was_gone_before_it() {
     assert_eq!(["out/f", "out/g"].map(|path| ring.deposit(OWNER, path)), [saved(1); 2]);
     assert_eq!(ring.run(OWNER, file("out/f"), save(Condition::Always, b"fit to show")), saved(2));
     assert_eq!(ring.run(OWNER, file("out/g"), Op::Delete { condition: Condition::Always }), saved(2));
-    let before = state::Moment { time: ring.tip.header.time, height: Height(0), serial: 0 };
+    let before = Moment { time: ring.tip.header.time, height: Height(0), serial: 0 };
     ring.pass(MINUTE);
     ring.link(GUEST, "", Right::Read, 0);
     ring.link(OTHER, "out/f", Right::Read, 0);
     let numbered = |path, number| Query::Version(file(path), VersionNumber(number));
-    let (prefix, from) = (file("out/"), String::new());
-    let earlier = Query::ListAt { prefix, from, delimiter: None, deleted: false, limit: 9, moment: before };
-    for query in [numbered("out/f", 1), numbered("out/g", 1), history("out/f"), listing("", true), earlier] {
+    assert_eq!(ring.page(GUEST, "", 9, before), (vec![("out/f".into(), 2)], None));
+    for query in [numbered("out/f", 1), numbered("out/g", 1), history("out/f"), listing("", true)] {
         assert!(!ring.tells(GUEST, query.clone()), "{query:?}");
     }
     assert!(ring.tells(GUEST, listing("", false)) && ring.tells(OTHER, numbered("out/f", 2)));
@@ -310,6 +342,99 @@ fn w29_a_link_shows_nothing_that_was_gone_before_it() {
     // A download that has begun can end.
     assert_eq!(ring.deposit(OWNER, "out/f"), saved(3));
     assert!(ring.serves(OTHER, "out/f", b"fit to show"));
+}
+
+/// LH2. The clocks of the files' ring are ahead of the first ring's, and may be put right before the link is made.
+#[test]
+fn w29_a_link_shows_nothing_old_whatever_the_clocks_were() {
+    for (lead, is_put_right) in [(MINUTE, false), (OWN_FOR, true)] {
+        let [mut first, mut second] = halves();
+        second.idle(1);
+        let true_time = second.time;
+        assert!(second.set_clocks(true_time + lead));
+        assert_eq!(["out/f", "out/g"].map(|path| second.deposit(OWNER, path)), [saved(1); 2]);
+        let before = second.now();
+        assert_eq!(second.run(OWNER, file("out/f"), save(Condition::Always, b"fit to show")), saved(2));
+        assert_eq!(second.run(OWNER, file("out/g"), DELETE), saved(2));
+        if is_put_right {
+            assert!(second.set_clocks(true_time + Duration::from_secs(1)));
+        }
+        first.link(GUEST, "out/", Right::Read, 0);
+        second.follow_log_of(&first);
+
+        for path in ["out/f", "out/g"] {
+            assert!(!second.tells(GUEST, Query::Version(file(path), VersionNumber(1))), "{path}");
+            assert!(!second.serves(GUEST, path, path.as_bytes()), "{path}");
+        }
+        assert_eq!(second.told(GUEST, Query::Latest(file("out/g"))), Some(Found::Version(None)));
+        assert_eq!(second.page(GUEST, "", 9, before), (vec![("out/f".into(), 2)], None));
+        assert!(second.serves(GUEST, "out/f", b"fit to show"));
+    }
+}
+
+/// LH2a.
+#[test]
+fn w29_a_link_reads_no_older_version_once_that_of_its_start_is_erased() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.deposit(OWNER, "f"), saved(1));
+    assert_eq!(ring.run(OWNER, file("f"), save(Condition::Always, b"fit to show")), saved(2));
+    ring.link(GUEST, "", Right::Read, 0);
+    assert_eq!(ring.run(OWNER, file("f"), save(Condition::Always, b"later")), saved(3));
+    assert!(ring.run(OWNER, file("f"), Op::Erase(VersionNumber(2))).is_applied());
+    assert!(ring.serves(GUEST, "f", b"later") && !ring.serves(GUEST, "f", b"f"));
+}
+
+/// LH1. The old names would fill several proofs. Deletes since the link then renew their leaves, so that none is skipped.
+#[test]
+fn w29_a_links_page_never_ends_at_a_name_that_was_deleted_before_it() {
+    let mut ring = Ring::with_project();
+    let named = |step, kind: &str| {
+        let tail = kind.repeat(200);
+        Vec::from_iter((0..1600).step_by(step).map(|number| format!("out/{number:04}-{tail}")))
+    };
+    let (old, live) = (named(1, "-old"), named(2, "live"));
+    ring.for_all(&[&old[..], &live].concat(), &save(Condition::Always, b""));
+    ring.for_all(&old, &DELETE);
+    ring.link(GUEST, "out/", Right::Read, 0);
+    let moment = ring.now();
+    for deleted in [&[], &live[..]] {
+        ring.for_all(deleted, &DELETE);
+        for limit in [1, 7, 1000] {
+            let (mut listed, mut next) = (Vec::new(), Some(String::new()));
+            while let Some(from) = next {
+                let items;
+                (items, next) = ring.page(GUEST, &from, limit, moment);
+                assert!(next.as_ref().is_none_or(|next| live.contains(next) && *next > from), "{next:?}");
+                listed.extend(items.into_iter().map(|(path, _)| path));
+            }
+            assert!(listed == live, "{} of {}", listed.len(), live.len());
+        }
+    }
+}
+
+// Known issue LH3a.
+#[test]
+#[should_panic(expected = "the proof of the totals names an owner")]
+fn w28_the_totals_that_a_guest_has_proved_name_nobody() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.run(GUEST, file(""), ring.takeover_of(project(), &ADMINISTRATORS)), DONE);
+    ring.link(OTHER, "in/", Right::Add, 1 << 20);
+    assert!(ring.tells(OTHER, Query::Account(file(""))));
+    let proof = encode(&ring.evidence(&Query::Account(file(""))).1);
+    assert!(!proof.windows(32).any(|it| it == public(GUEST).0), "the proof of the totals names an owner");
+}
+
+// Known issue LH4a.
+#[test]
+#[should_panic(expected = "its outcome tells of the deleted file")]
+fn w29_a_drop_box_cannot_tell_a_name_that_was_deleted_before_it() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.deposit(OWNER, "in/old"), saved(1));
+    assert_eq!(ring.run(OWNER, file("in/old"), DELETE), saved(2));
+    ring.link(GUEST, "in/", Right::Add, 1 << 20);
+    let [old, new] = ["in/old", "in/new"].map(|path| ring.deposit(GUEST, path));
+    assert!(old.is_applied() && new.is_applied());
+    assert_eq!(old, new, "its outcome tells of the deleted file");
 }
 
 #[test]
@@ -353,6 +478,7 @@ fn w28_a_folders_reader_sees_it_as_it_was_and_a_link_does_not() {
     let earlier = |path| Query::Earlier(file(path), at.clone());
     assert!(ring.tells(GUEST, earlier("a/f")));
     assert!(!ring.tells(GUEST, earlier("b")) && !ring.tells(OTHER, earlier("a/f")));
+    assert!(ring.tells(GUEST, earlier("a")) && !ring.tells(OTHER, earlier("a")));
 }
 
 #[test]
@@ -427,16 +553,64 @@ fn w29_a_drop_box_counts_a_bundle_only_when_it_is_published() {
     assert_eq!(["in/e", "in/f"].map(|path| ring.deposit(GUEST, path)), [saved(1), full]);
 }
 
-// Known issue GS7a.
+/// GS7a.
 #[test]
-#[should_panic(expected = "it is shown the delete")]
 fn w29_a_link_cannot_tell_a_name_that_was_deleted_before_it() {
     let mut ring = Ring::with_project();
-    assert_eq!(ring.deposit(OWNER, "f"), saved(1));
+    assert_eq!(["f", "later"].map(|path| ring.deposit(OWNER, path)), [saved(1); 2]);
     assert_eq!(ring.run(OWNER, file("f"), Op::Delete { condition: Condition::Always }), saved(2));
     ring.pass(MINUTE);
     ring.link(GUEST, "", Right::Read, 0);
-    assert!(!ring.tells(GUEST, Query::Latest(file("f"))), "it is shown the delete");
+    ring.give(OTHER, "", Right::Read, Some(MINUTE));
+    assert_eq!(ring.run(OWNER, file("later"), Op::Delete { condition: Condition::Always }), saved(2));
+    let is_shown = |query: Query| {
+        ring.tip.state.prove(&ring.tip.header.range, &query).unwrap().0 != Found::Version(None)
+    };
+    let link = ring.tip.state.guest(project().id, public(GUEST)).unwrap().unwrap();
+    let shown = ["f", "never", "later"].map(|path| is_shown(link.query_for(&Query::Latest(file(path)))));
+    assert_eq!(shown, [false, false, true]);
+    for (path, number) in [("f", 1), ("f", 2), ("f", 3), ("never", 1)] {
+        assert!(!ring.tells(GUEST, Query::Version(file(path), VersionNumber(number))), "{path} {number}");
+    }
+    // A server that lies cannot hide the delete from anyone else in that way.
+    assert!([OWNER, OTHER].iter().all(|who| is_shown(Query::LatestForLink(file("f"), public(*who)))));
+}
+
+/// GS11.
+#[test]
+fn w28_whoever_may_add_gives_no_record_to_a_folder_of_others_files() {
+    let mut ring = Ring::with_project();
+    ring.give(GUEST, "in/", Right::Add, None);
+    ring.link(OTHER, "in/", Right::Add, 1 << 20);
+    for (author, path) in
+        [(OWNER, "in/theirs/m"), (GUEST, "in/theirs/z"), (GUEST, "in/hers/a"), (OTHER, "in/box/a")]
+    {
+        assert_eq!(ring.deposit(author, path), saved(1));
+    }
+    assert_eq!(ring.run(GUEST, file("in/theirs/"), save(Condition::Always, b"")), DENIED);
+    let mut mark = |author, path| ring.run(author, file(path), save(Condition::Absent, b""));
+    let exists = Outcome::Conflict { latest: VersionNumber(0), live: true };
+    assert_eq!([mark(GUEST, "in/theirs/"), mark(GUEST, "in/"), mark(OTHER, "in/box/")], [exists; 3]);
+    assert_eq!([mark(GUEST, "in/hers/"), mark(OTHER, "in/new/"), mark(OWNER, "in/theirs/")], [saved(1); 3]);
+}
+
+/// GS8a.
+#[test]
+fn w28_whoever_may_add_is_told_only_of_a_version_that_she_may_replace() {
+    let mut ring = Ring::with_project();
+    ring.give(GUEST, "in/", Right::Add, None);
+    ring.link(OTHER, "in/", Right::Add, 1 << 20);
+    for (author, path) in [(GUEST, "in/hers"), (OWNER, "in/theirs"), (OTHER, "in/dropped")] {
+        assert_eq!(ring.deposit(author, path), saved(1));
+    }
+    let last = |path| Query::History { key: file(path), before: None, limit: 1 };
+    assert_eq!(
+        ["in/hers", "in/theirs", "in/none"].map(|path| ring.tells(GUEST, last(path))),
+        [true, false, false]
+    );
+    assert!(!ring.tells(OTHER, last("in/dropped")));
+    ring.pass(OWN_FOR);
+    assert!(!ring.tells(GUEST, last("in/hers")));
 }
 
 #[test]

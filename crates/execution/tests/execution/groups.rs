@@ -366,6 +366,20 @@ fn a_ring_shows_a_removal_that_the_catalog_lost_until_a_manager_decides_again() 
     }
 }
 
+// Known issue LH3b.
+#[test]
+#[should_panic(expected = "any key is shown a member")]
+fn q13_a_rings_watermarks_name_nobody() {
+    let ([mut catalog, recovered], mut ring) = (catalog_and_recovered(&[true]), Ring::with_project());
+    catalog.guest_in_lab(false);
+    ring.read_all_news_of(&catalog);
+    ring.read_all_news_of(&recovered);
+    let query = Query::Watermarks(file(""));
+    let proof = encode(&ring.evidence(&query).1);
+    let names_her = proof.windows(32).any(|it| it == public(GUEST).0);
+    assert!(query.project().is_some() || !names_her, "any key is shown a member");
+}
+
 /// Two catalogs with one past. The second stands for the first after a recovery that lost its later changes.
 fn catalog_and_recovered(past: &[bool]) -> [Ring; 2] {
     let [catalog, recovered] = [(); 2].map(|()| {

@@ -67,6 +67,10 @@ fn a_lease_keeps_out_just_those_that_it_excludes() {
         ((Exclusive, "a/b/"), (Exclusive, "a/"), MOVING),
         ((Exclusive, "a/"), (Exclusive, "a"), DONE),
         ((Exclusive, "a0"), (Exclusive, "a/"), DONE),
+        ((Shared, "a/f"), (Exclusive, ""), LOCKED),
+        ((Exclusive, ""), (Exclusive, "f"), MOVING),
+        ((Exclusive, ""), (Shared, "a/b/f"), MOVING),
+        ((Exclusive, ""), (Exclusive, ""), MOVING),
     ] {
         let mut ring = Ring::with_project();
         assert_eq!(ring.lease(1, Take, held.0, held.1), DONE);
@@ -168,6 +172,25 @@ fn each_half_of_a_split_keeps_the_leases_that_bear_on_it() {
     assert_eq!(upper.run(OWNER, file("m/5"), change(1, End, Exclusive, "m/")), DONE);
     assert_eq!(lower.lease(2, Take, Exclusive, "m/"), DONE);
     assert_eq!(upper.run(OWNER, file("m/5"), change(2, Take, Exclusive, "m/")), LOCKED);
+}
+
+#[test]
+fn a_folders_lease_guards_a_delete_in_each_of_its_rings_until_a_lock_passes_it() {
+    for folder in ["m/", ""] {
+        let mut ring = Ring::with_project();
+        for path in ["m/7", "m/8"] {
+            ring.run(OWNER, file(path), save(Condition::Always, b""));
+        }
+        ring.lease(1, Take, Exclusive, folder);
+        let [_, mut upper] = ring.halves_at("m/5");
+        upper.wait(LASTS * 2);
+        upper.commit(upper.draft());
+        let delete = Op::Delete { condition: Condition::Always };
+        let delete = delete.provided(vec![Guard::Leased(folder.into())]).by_holder(Holder(1));
+        assert_eq!(upper.run(OWNER, file("m/7"), delete.clone()), saved(2));
+        assert_eq!(upper.lease(2, Take, Exclusive, "m/9"), DONE);
+        assert_eq!(upper.run(OWNER, file("m/8"), delete), LAPSED);
+    }
 }
 
 #[test]

@@ -25,7 +25,11 @@ fn publish(publication: RequestId, changes: u32) -> Op {
 
 impl Ring {
     fn with_a_release() -> Self {
-        let mut ring = Self::with_project();
+        Self::with_a_release_under(Ruleset::NEWEST)
+    }
+
+    fn with_a_release_under(ruleset: Ruleset) -> Self {
+        let mut ring = Self::with_project_under(ruleset);
         ring.run(OWNER, file(""), Op::Share { grants: vec![(public(GUEST), Some(Right::Write))] });
         [("d/a", 1), ("d/b", 2)].into_iter().for_each(|(path, size)| _ = ring.put(path, size));
         ring
@@ -77,13 +81,25 @@ fn u3_nothing_shows_until_everything_does() {
 
 #[test]
 fn u3_a_change_that_is_staged_in_the_same_block_is_not_left_out() {
-    let mut ring = Ring::with_a_release();
+    let mut ring = Ring::with_a_release_under(Ruleset::THIRD);
     let (id, mut draft) = (ring.stage_next_release(), ring.draft());
     let outcomes =
         [stage(id, Some(5)), publish(id, 4)].map(|op| draft.push(ring.entry(OWNER, file("d/c"), op)));
     assert_eq!(outcomes, [Ok(DONE), Ok(OUTDATED)]);
     ring.commit(draft);
     assert_eq!((ring.run(OWNER, file("d/"), publish(id, 4)), ring.present_files().len()), (DONE, 3));
+}
+
+#[test]
+fn u3_a_publication_that_is_asked_for_early_makes_every_change_or_none() {
+    let mut ring = Ring::with_a_release();
+    let (id, mut draft) = (ring.stage_next_release(), ring.draft());
+    let outcomes = [publish(id, 4), stage(id, Some(5)), publish(id, 4)]
+        .map(|op| draft.push(ring.entry(OWNER, file("d/c"), op)));
+    assert_eq!(outcomes, [Ok(OUTDATED), Ok(DONE), Ok(DONE)]);
+    ring.commit(draft);
+    assert_eq!(ring.present_files(), sized(&[("d/a", 10), ("d/c", 5), ("d/z", 20)]));
+    assert_eq!(ring.counted().live_bytes, 35);
 }
 
 #[test]

@@ -79,3 +79,47 @@ fn w25_each_ring_of_a_split_project_gets_the_new_owner() {
     upper.follow_log_of(&lower);
     assert_eq!((upper.guests_right(), upper.watermark().differs), (Some(Right::Own), false));
 }
+
+/// OP38b.
+#[test]
+fn w25_the_upgrade_lowers_earlier_recovery_keys_in_each_ring_and_no_owner() {
+    const PROMOTED: u32 = 42;
+    let (owner, recovery) = (1u8, 2u8);
+    let mut first = Ring::with_project_under(Ruleset::THIRD);
+    let mut entries = vec![(OWNER, owner), (RECOVERY_KEY, recovery), (PROMOTED, recovery)];
+    // They take more than one block.
+    entries.extend([(OWNER, owner); 200]);
+    entries.push((PROMOTED, owner));
+    for (position, (who, role)) in (0..).zip(entries) {
+        let (parent, new_key) = ((1u8, Hash::default()), None::<()>);
+        let entry =
+            encode(&(public(OWNER), parent, new_key, vec![(public(who), role, [0u8; 80])], [0u8; 64]));
+        let grants = vec![(public(who), Some(Right::Own))];
+        assert_eq!(
+            first.run(OWNER, file(""), Op::AppendToKeyring { position, entry: entry.into(), grants }),
+            DONE
+        );
+    }
+    assert_eq!(first.split(Some("m")), DONE);
+    let mut second = first.child_ring();
+    let upgrade = |ring: &mut Ring| {
+        ring.idle(1);
+        assert_eq!(ring.rekey(50), DONE);
+        std::sync::Arc::make_mut(&mut ring.rules.committee).ruleset = Ruleset::FOURTH;
+        ring.idle(4);
+    };
+    let rights = |ring: &Ring| {
+        [OWNER, PROMOTED, RECOVERY_KEY]
+            .map(|who| ring.tip.state.change().grant(project().id, &public(who)).unwrap())
+    };
+    let lowered = [Right::Own, Right::Own, Right::Recover].map(Some);
+
+    upgrade(&mut first);
+    assert_eq!(rights(&first), lowered);
+    assert_eq!(first.run(RECOVERY_KEY, file("a"), save(Condition::Always, b"a")), DENIED);
+    let after = second.watermark().number;
+    assert_eq!(second.vouch(IDENTITY, after, &first.change_after(after).unwrap()), OUTDATED);
+    upgrade(&mut second);
+    second.follow_log_of(&first);
+    assert_eq!((rights(&second), second.watermark().differs), (lowered, false));
+}

@@ -81,9 +81,9 @@ impl Keel {
         Ok(self.0.user.with_patience(OVERVIEW_PATIENCE).enrolment(self.0.recency).await?)
     }
 
-    /// The records of all projects, by name.
+    /// The records of all projects, by name. A key that is not enrolled is given only its own.
     pub async fn records(&self) -> Result<Vec<catalog::Project>> {
-        Ok(self.0.remembering(self.0.user.projects(self.0.recency)).await?)
+        Ok(self.0.remembering(self.0.user.visible_projects(self.0.recency)).await?)
     }
 
     /// The projects in which the user has a right.
@@ -95,11 +95,12 @@ impl Keel {
     pub async fn catalog(&self) -> Result<Catalog> {
         let user = &self.0.user;
         let list = async {
-            match tokio::time::timeout(OVERVIEW_PATIENCE, user.projects(self.0.recency)).await {
+            match tokio::time::timeout(OVERVIEW_PATIENCE, user.visible_projects(self.0.recency)).await {
                 Ok(Ok(projects)) => Ok::<_, Cause>(Catalog { projects, is_current: true }),
-                _ => {
-                    Ok(Catalog { projects: user.projects(Recency::NEVER_BACKWARD).await?, is_current: false })
-                }
+                _ => Ok(Catalog {
+                    projects: user.visible_projects(Recency::NEVER_BACKWARD).await?,
+                    is_current: false,
+                }),
             }
         };
         let mut catalog = self.0.remembering(list).await?;

@@ -5,10 +5,8 @@ use std::path::PathBuf;
 use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Error as Cause, Kind, Lister, Pick, Recency};
-use keel_proof::lease::Rival;
 use keel_proof::limits::PATH_BYTES;
-use keel_proof::provided::Guard;
-use keel_proof::{Condition, Hash, Key, Move, Op, Outcome, Refusal, VersionNumber};
+use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
 
 use super::needs::{Intent, Need};
 use super::report::{Action, Failure, Report, Step};
@@ -58,6 +56,8 @@ struct Ends {
     destination: Project,
     to: String,
     existing: Existing,
+    /// The source, if it is a folder.
+    folder: Option<String>,
     /// For a folder: a file in the profile, which exists from when a move that may replace nothing begins to copy, until a
     /// move between these ends has ended well.
     mark: Option<PathBuf>,
@@ -120,7 +120,11 @@ impl Moving {
             items.into_iter().partition(|item| ends.share_a_ring(&item.file.path, &item.to));
         let checks = stream::iter(0..copies.len()).map(|index| ends.require_unlocked(&copies[index].file));
         checks.buffer_unordered(LOOKUPS_AT_ONCE).try_collect::<()>().await?;
+        let has_link = moves.iter().chain(&copies).any(|item| item.file.attributes().kind == Kind::Link);
         let requests = ends.destination.keel.steps(ends.destination.id(), moves, Item::as_move)?;
+        if has_link && requests.len() + copies.len() > 1 {
+            ends.require_no_guest().await?;
+        }
         Ok(Self { ends, requests, copies, markers })
     }
 
@@ -166,7 +170,24 @@ impl Moving {
     }
 
     /// After a failure no request begins. The other files stay where they are, and the next plan moves them.
-    pub async fn run(self: Box<Self>, count_one: &impl Fn()) -> Result<Report> {
+    pub async fn run(mut self: Box<Self>, count_one: &impl Fn()) -> Result<Report> {
+        let mut lease = None;
+        let ends = &mut self.ends;
+        if let Some(folder) = &ends.folder {
+            (ends.source, ends.destination) = (ends.source.as_mover(), ends.destination.as_mover());
+            // One request moves all or nothing.
+            if self.requests.len() + self.copies.len() > 1 {
+                lease = ends.source.lease_to_move(folder).await.about("nothing was moved")?;
+            }
+        }
+        let report = self.run_steps(count_one).await;
+        if let Some(lease) = lease {
+            lease.end().await;
+        }
+        Ok(report)
+    }
+
+    async fn run_steps(self: Box<Self>, count_one: &impl Fn()) -> Report {
         let Self { mut ends, requests, copies, markers } = *self;
         let paths = requests.iter().flatten().chain(&copies).map(|item| &*item.to);
         // A file may move into a new folder of its own name.
@@ -181,25 +202,27 @@ impl Moving {
         }
         if report.has_failed() {
             report.held.extend(markers.iter().map(delete_of));
-            return Ok(report);
+            return report;
         }
         report.run(markers, delete_of, |marker| ends.delete_marker(marker), count_one).await;
         if let Some(mark) = ends.mark.as_ref().filter(|_| !report.has_failed()) {
             _ = std::fs::remove_file(mark);
         }
-        Ok(report)
+        report
     }
 }
 
 impl Ends {
     fn new(project: Project, source: Source, destination: Project, to: &str, existing: Existing) -> Self {
         let mut mark = None;
+        let mut folder = None;
         if let Source::Folder(from) = source {
+            folder = Some(from.into());
             let keys = (Key::new(destination.id(), to), Key::new(project.id(), from));
             mark = Some(project.keel.profile.folder().join(format!("moving-{}", Hash::of("move 1", &keys))));
         }
         let is_resumed = mark.as_ref().is_some_and(|mark| mark.exists());
-        Self { source: project, destination, to: to.into(), existing, mark, is_resumed }
+        Self { source: project, destination, to: to.into(), existing, folder, mark, is_resumed }
     }
 
     fn is_one_project(&self) -> bool {
@@ -323,16 +346,19 @@ impl Ends {
         Ok(())
     }
 
-    /// Spares a copy whose delete the ring would refuse. The file has just been read, so no server may answer from before that.
-    async fn require_unlocked(&self, file: &Live) -> Result<()> {
-        let key = Key::new(self.source.id(), &file.path);
-        let leases = self.source.keel.user.leases(&key, Recency::NEVER_BACKWARD).await;
-        let from = self.source.address(&file.path);
-        if leases.about(&from)?.is_empty() {
-            return Ok(());
+    /// Rule W28: the ring would refuse a guest's symbolic link only when other files had moved.
+    async fn require_no_guest(&self) -> Result<()> {
+        let Project { keel, .. } = &self.destination;
+        let right = keel.user.right(self.destination.id(), Recency::Fresh).await?;
+        if right.is_some_and(|right| right < keel_proof::Right::Write) {
+            return Err(Cause::Refused(keel_proof::Refusal::LeadsOut)).about("nothing was moved");
         }
-        let rival = if file.is_folder() { Rival::Folder } else { Rival::File };
-        Err(Cause::Refused(Refusal::Leased(rival))).about(format!("did not move {from}"))
+        Ok(())
+    }
+
+    async fn require_unlocked(&self, file: &Live) -> Result<()> {
+        let unlocked = self.source.require_unlocked(&file.path).await;
+        unlocked.about(format!("did not move {}", self.source.address(&file.path)))
     }
 
     async fn run_requests(&self, requests: Vec<Vec<Item>>, count_one: &impl Fn()) -> Report {
@@ -371,7 +397,10 @@ impl Ends {
             what += &format!(", with {} more", items.len() - 1);
         }
         let moves = Vec::from_iter(items.iter().map(|item| (item.as_move(), item.file.attributes().kind)));
-        let outcome = self.destination.keel.user.move_files(self.destination.id(), moves).await;
+        let guards =
+            self.source.folder_guards(&items[0].file.path).await.about(format!("did not move {what}"))?;
+        let outcome =
+            self.destination.keel.user.move_provided(self.destination.id(), moves, guards, None).await;
         let outcome = outcome.about(format!("moving {what}"))?;
         if let Outcome::Conflict { .. } = outcome.value {
             what += ", since someone has just changed one of them";
@@ -440,20 +469,9 @@ impl Ends {
     async fn delete_copied(&self, item: Item, saved: Option<Saved>) -> Result<Option<Saved>> {
         let from = self.source.address(&item.file.path);
         let to = self.destination.address(&item.to);
-        let deleted = self.delete_unless_locked(&item.file).await;
+        let deleted = self.source.delete_unless_locked(&item.file.path, item.file.version.number).await;
         deleted.about(format!("{from} was copied to {to}, but its delete is not confirmed"))?;
         Ok(saved)
-    }
-
-    /// Rule X12. A folder's marker goes only after its files have.
-    async fn delete_unless_locked(&self, file: &Live) -> Result<Saved> {
-        let user = &self.source.keel.user;
-        let key = Key::new(self.source.id(), &file.path);
-        let mut delete = Op::Delete { condition: Condition::Version(file.version.number) };
-        if !file.path.ends_with('/') && user.client().checks_guards(&key) {
-            delete = delete.provided(vec![Guard::Unleased(file.path.clone())]);
-        }
-        Saved::of(user.submit(&user.prepare(key, delete)?).await?)
     }
 
     async fn delete_marker(&self, marker: Live) -> Result<Option<Saved>> {

@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Input, Instant, Job, JobOutput, Machine, Now, Part, Peer, Ticket};
+use keel_machine::{Action, Event, Input, Instant, Job, JobOutput, Machine, Now, Part, Payer, Peer, Ticket};
 use keel_proof::{Entry, Height, Phase, RingId};
 use keel_server::Wrap;
 use keel_wire::Message;
@@ -81,6 +81,10 @@ impl Machine for Traced {
         }
         self.note_actions(began, None, &mut out[earlier..]);
         self.computed.clear();
+    }
+
+    fn has_room_for(&mut self, now: Instant, payer: Payer, message: &Message) -> bool {
+        self.machine.has_room_for(now, payer, message)
     }
 
     fn deadline(&self) -> Option<Instant> {

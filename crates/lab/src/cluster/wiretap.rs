@@ -4,9 +4,10 @@ use std::fs::File;
 use std::io::Write;
 use std::sync::Arc;
 
-use keel_machine::{Action, Input, Instant, Machine, Now};
+use keel_machine::{Action, Input, Instant, Machine, Now, Payer};
 use keel_proof::encode;
 use keel_server::Wrap;
+use keel_wire::Message;
 
 struct Tapped {
     machine: Box<dyn Machine>,
@@ -35,6 +36,10 @@ impl Machine for Tapped {
 
     fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
         self.machine.poll(now, out);
+    }
+
+    fn has_room_for(&mut self, now: Instant, payer: Payer, message: &Message) -> bool {
+        self.machine.has_room_for(now, payer, message)
     }
 
     fn deadline(&self) -> Option<Instant> {

@@ -176,6 +176,7 @@ fn to_reads(message: &ToReads) -> Row {
                 read.query,
                 Query::List { .. }
                     | Query::ListAt { .. }
+                    | Query::ListForLink { .. }
                     | Query::Feed(_)
                     | Query::ListEarlier { .. }
                     | Query::Snapshots { limit: 2.., .. }

@@ -6,12 +6,15 @@
 //!   take. An account that sends too much is not read until its own backlog has shrunk, and slows nobody else.
 //! - The accounts of one [group](Account::group) together get one share of the thread, and a limited part of the
 //!   memory.
+//! - A client's line is *paused* while the part has no [room](crate::Machine::has_room_for) for its next message.
 //! - An account's [`Backlog`] picks its next message, and drops reads and updates that have waited too long.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+
+use foldhash::HashMap;
 
 use super::pace::stretch;
 use super::stamps::Stamps;
@@ -47,7 +50,7 @@ pub struct Queue {
     own: Vec<Input>,
     /// The messages of servers, and those of clients.
     classes: [Class; 2],
-    unhandled: BTreeMap<Link, Unhandled>,
+    unhandled: HashMap<Link, Unhandled>,
     stamps: Stamps,
 }
 
@@ -95,10 +98,12 @@ type Queued = (Payer, Size, Content);
 
 /// The messages of all servers, or of all clients, in one *line* for each account and lane.
 struct Class {
-    lines: BTreeMap<Key, Line>,
-    /// Holds each line once, unless it is being handled or is held up. A turn costs what the line's last message took.
+    lines: HashMap<Key, Line>,
+    /// Holds each line once, unless it is being handled, held up or paused. A turn costs what the line's last message took.
     turns: GroupFairQueue<Key, Key, ()>,
     held_up: Vec<Key>,
+    /// By group.
+    paused: BTreeMap<Account, VecDeque<Key>>,
     messages: usize,
     /// Bulk content has its own pool, so that content which waits for a slow disk cannot stop the reading of a
     /// connection that also carries saves.
@@ -116,7 +121,7 @@ struct Pool {
     size: usize,
     for_each_group: usize,
     used: usize,
-    groups: BTreeMap<Account, usize>,
+    groups: HashMap<Account, usize>,
     /// One message at a time may be larger than a group's part. It takes all of that part.
     is_overdrawn: bool,
 }
@@ -134,7 +139,7 @@ impl Queue {
         Self {
             own: Vec::new(),
             classes: [bytes; 2].map(Class::new),
-            unhandled: BTreeMap::new(),
+            unhandled: HashMap::default(),
             stamps: Stamps::default(),
         }
     }
@@ -176,7 +181,12 @@ impl Queue {
     }
 
     /// The run's next message. Call this until it returns `None`.
-    pub fn next(&mut self, now: Instant, run: &mut Run) -> Option<(Payer, Message)> {
+    pub fn next(
+        &mut self,
+        now: Instant,
+        run: &mut Run,
+        mut has_room: impl FnMut(Payer, &Message) -> bool,
+    ) -> Option<(Payer, Message)> {
         loop {
             if let Some((key, from, took)) = run.last.take() {
                 // A client's message that takes longer than a run has most likely lost its core.
@@ -187,11 +197,11 @@ impl Queue {
             let class = self.classes.get_mut(run.class)?;
             let (most_messages, most_time) = run.budget();
             if run.messages == 0 {
-                class.resume_lines();
+                class.resume_lines(&mut has_room);
             }
             let is_spent = run.messages >= most_messages || run.time >= most_time;
             run.is_cut_short |= is_spent && class.has_work();
-            let Some((key, next)) = (!is_spent).then(|| class.pop(now)).flatten() else {
+            let Some((key, next)) = (!is_spent).then(|| class.pop(now, &mut has_room)).flatten() else {
                 run.of_clients = std::mem::take(&mut run.time);
                 (run.class, run.messages) = (run.class + 1, 0);
                 continue;
@@ -258,8 +268,8 @@ impl Run {
 
 impl Class {
     fn new(bytes: usize) -> Self {
-        let (lines, turns, held_up) = Default::default();
-        Self { lines, turns, held_up, messages: 0, pools: [bytes, bytes / 2].map(Pool::new) }
+        let (lines, turns, held_up, paused) = Default::default();
+        Self { lines, turns, held_up, paused, messages: 0, pools: [bytes, bytes / 2].map(Pool::new) }
     }
 
     fn has_work(&self) -> bool {
@@ -283,21 +293,37 @@ impl Class {
         self.turns.push_timed((account.group(), lane), (account, lane), (), took);
     }
 
-    /// Gives their turns back to the lines whose first message has been checked.
-    fn resume_lines(&mut self) {
-        for key in Vec::from_iter(self.held_up.extract_if(.., |key| !self.lines[key].is_held_up())) {
+    /// Gives their turns back to the lines whose first message has been checked, or has room. One line is asked about for
+    /// each group, however many keys that has.
+    fn resume_lines(&mut self, has_room: &mut impl FnMut(Payer, &Message) -> bool) {
+        let mut resumed = Vec::from_iter(self.held_up.extract_if(.., |key| !self.lines[key].is_held_up()));
+        self.paused.retain(|_, keys| {
+            if self.lines[&keys[0]].is_paused(has_room) {
+                keys.rotate_left(1);
+            } else {
+                resumed.extend(keys.drain(..));
+            }
+            !keys.is_empty()
+        });
+        for key in resumed {
             self.give_turn(key, Duration::ZERO);
         }
     }
 
     /// Takes the next message. The caller then gives the line its next turn, so even an empty line pays for its last
     /// message before it is removed.
-    fn pop(&mut self, now: Instant) -> Option<(Key, Next<Queued>)> {
+    fn pop(
+        &mut self,
+        now: Instant,
+        has_room: &mut impl FnMut(Payer, &Message) -> bool,
+    ) -> Option<(Key, Next<Queued>)> {
         while self.messages > 0 {
             let (key, ()) = self.turns.pop()?;
             let line = self.lines.get_mut(&key).expect("only a line has a turn");
             if line.is_held_up() {
                 self.held_up.push(key);
+            } else if line.is_paused(has_room) {
+                self.paused.entry(key.0.group()).or_default().push_back(key);
             } else if let Some(next) = line.backlog.pop(now) {
                 let (Next::Handle((_, size, _)) | Next::Drop((_, size, _))) = next;
                 self.pools[size.pool()].give_back(key.0, size.bytes);
@@ -313,6 +339,12 @@ impl Class {
 }
 
 impl Line {
+    fn is_paused(&self, has_room: &mut impl FnMut(Payer, &Message) -> bool) -> bool {
+        self.backlog.oldest().is_some_and(|(payer, _, content)| {
+            matches!(payer.peer, Peer::Client(_)) && !has_room(*payer, content.message())
+        })
+    }
+
     fn is_held_up(&self) -> bool {
         matches!(self.backlog.oldest(), Some((.., Content::Checking(message))) if Arc::strong_count(message) > 1)
     }
@@ -322,7 +354,7 @@ impl Pool {
     fn new(bytes: usize) -> Self {
         let size = bytes.max(2 * FRAME_BYTES);
         let for_each_group = (size / 4).max(FRAME_BYTES + MESSAGE_OVERHEAD_BYTES);
-        Self { size, for_each_group, used: 0, groups: BTreeMap::new(), is_overdrawn: false }
+        Self { size, for_each_group, used: 0, groups: HashMap::default(), is_overdrawn: false }
     }
 
     fn has_room(&self, account: Account, bytes: usize) -> bool {

@@ -36,8 +36,8 @@ pub struct Lateness {
     pub common: Duration,
     /// The connections whose last update was later still.
     pub links: BTreeMap<Link, Duration>,
-    /// Whether far more was sent than usual. After a stall, updates are late though no more were sent.
-    pub is_surge: bool,
+    /// The updates a second, if far more were sent than usual. After a stall, updates are late though no more were sent.
+    pub surge_per_s: Option<u32>,
 }
 
 impl Lateness {
@@ -82,7 +82,7 @@ impl Stamps {
         }
         self.next_news = now + PERIOD;
         let mut news = std::mem::take(&mut self.news);
-        if news.links.is_empty() && !news.is_surge {
+        if news.links.is_empty() && news.surge_per_s.is_none() {
             return None;
         }
         news.common = self.common(now);
@@ -123,7 +123,9 @@ impl Stamps {
         }
         let count = self.sent.entry(now.0.saturating_sub(late).div_duration_f64(PERIOD) as u64).or_default();
         *count += 1.0;
-        self.news.is_surge |= *count > 2.0 * self.usual + LEAST_SURGE;
+        if *count > 2.0 * self.usual + LEAST_SURGE {
+            self.news.surge_per_s = self.news.surge_per_s.max(Some((*count / PERIOD.as_secs_f64()) as u32));
+        }
     }
 
     fn vote(&mut self, now: Instant, user: KnownUser, late: Duration) {
@@ -203,7 +205,7 @@ mod tests {
             let mut note = |now, sent| stamps.note(Instant(Duration::from_millis(now)), link, user, sent);
             (0..10_000).for_each(|ms| _ = note(ms, ms as u32));
             (0..500 * each_ms).for_each(|nth| _ = note(10_500, 10_000 + nth / each_ms));
-            assert_eq!(note(10_600, 10_500).unwrap().is_surge, is_surge);
+            assert_eq!(note(10_600, 10_500).unwrap().surge_per_s.is_some(), is_surge);
         }
     }
 }

@@ -82,6 +82,8 @@ pub enum Event {
     Replaced(Contents, Attributes),
     /// The edits that come next are made under this lease.
     Leased(UnderLease),
+    /// No program here has changed the mode that Keel has.
+    KeepsMode,
 }
 
 /// The exclusive lease that an edit rests on. Keel refuses the edit if a rival has passed that.
@@ -169,7 +171,7 @@ impl Change {
                 (self.attributes, self.is_removal) = (attributes, false);
             }
             Event::Ended | Event::Follows(_) | Event::Closed(_) | Event::Advanced(_) | Event::Skipped => {}
-            Event::Leased(_) => {}
+            Event::Leased(_) | Event::KeepsMode => {}
         }
     }
 }

@@ -13,6 +13,8 @@ pub struct Closes {
     pub follows: u64,
     /// That of its latest edit under a lease, until Keel has that edit.
     pub lease: Option<UnderLease>,
+    /// The mode that it has from Keel, unless a program has set another since.
+    kept_mode: Option<Option<u32>>,
     /// The change as it was at the first of `unsaved`.
     first: Option<Change>,
     unsaved: VecDeque<Close>,
@@ -34,7 +36,11 @@ impl Closes {
         if let Event::Saved { revision, .. } = event {
             self.lease.take_if(|lease| lease.after < *revision);
         }
+        if let Event::Described(attributes) | Event::Replaced(_, attributes) = event {
+            self.kept_mode.take_if(|mode| *mode != attributes.mode);
+        }
         match (event, &mut self.first) {
+            (Event::KeepsMode, _) => self.kept_mode = Some(change.attributes.mode),
             (Event::Leased(lease), _) => self.lease = Some(lease.clone()),
             (Event::Follows(number), _) => self.follows = *number,
             (Event::Closed(number), _) => self.close(*number, change),
@@ -75,6 +81,10 @@ impl Closes {
             edits.drain(..).for_each(|edit| first.apply(edit));
         }
         self.unsaved.push_back(Close { number, revision: change.revision, edits });
+    }
+
+    pub fn keeps_mode(&self) -> bool {
+        self.kept_mode.is_some()
     }
 
     pub fn unsaved(&self) -> &VecDeque<Close> {
@@ -119,6 +129,7 @@ impl Closes {
             events.push(Event::Closed(close.number));
         }
         events.extend(self.later.iter().cloned());
+        events.extend(self.keeps_mode().then_some(Event::KeepsMode));
         events.push(Event::Follows(self.follows));
         events
     }

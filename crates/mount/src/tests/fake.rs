@@ -27,6 +27,8 @@ pub struct Store {
     pub files: BTreeMap<String, Vec<Version>>,
     pub chunks: HashMap<Content, Bytes>,
     pub leases: Vec<Lease>,
+    /// The height at which each path's lease last ended. No read of its leases is from before that.
+    lease_ends: BTreeMap<String, u64>,
     /// How many requests have asked for a change of a lease.
     pub serial: u64,
     founded: Option<Instant>,
@@ -81,6 +83,8 @@ pub struct Lease {
     pub name: LeaseName,
     holder: Holder,
     serial: u64,
+    /// The first height that shows it.
+    since: u64,
     /// In seconds.
     pub until: i64,
 }
@@ -181,7 +185,10 @@ impl Store {
     }
 
     fn change_lease(&mut self, name: LeaseName, holder: Holder, serial: u64, want: Want) -> Result<()> {
-        match (want, self.leases.iter().position(|it| it.name == name && it.holder == holder)) {
+        let own = self.leases.iter().position(|it| it.name == name && it.holder == holder);
+        self.height += 1;
+        let since = own.map_or(self.height, |own| self.leases[own].since);
+        match (want, own) {
             (_, Some(own)) if self.leases[own].serial > serial => return Err(Error::Conflict),
             (_, Some(own)) => self.pass([own]),
             (Want::Take, None) => self.rivals(&name, Some(holder)).map(|lapsed| self.pass(lapsed))?,
@@ -190,7 +197,9 @@ impl Store {
         }
         if want != Want::End {
             let until = self.seconds() + 60;
-            self.leases.push(Lease { name, holder, serial, until });
+            self.leases.push(Lease { name, holder, serial, since, until });
+        } else {
+            self.lease_ends.insert(name.path, self.height);
         }
         Ok(())
     }
@@ -219,6 +228,11 @@ impl Store {
                     for guard in guards {
                         match guard {
                             Guard::Unleased(path) => unleased.push(path),
+                            Guard::Leased(path) => {
+                                let lease =
+                                    holder.map(|holder| UnderLease { path: path.clone(), holder, after: 0 });
+                                lease.filter(|lease| self.keeps(lease)).ok_or(Error::Lapsed)?;
+                            }
                             Guard::NothingBelow(folder) if self.at(u64::MAX, folder).is_empty() => {}
                             _ => return Err(Error::Conflict),
                         }
@@ -513,7 +527,12 @@ impl Remote for Fake {
     async fn others_lease(&self, path: &str) -> Result<Option<LeaseKind>> {
         let now = self.store.lock().seconds();
         let counts = |it: &&Lease| it.name.path == path && Some(it.holder) != self.holder && it.until > now;
-        self.read(|store, _| store.leases.iter().filter(counts).map(|it| it.name.kind).min()).await
+        self.read(|store, height| {
+            let height = height.max(store.lease_ends.get(path).copied().unwrap_or_default());
+            self.floor.fetch_max(height, Relaxed);
+            store.leases.iter().filter(counts).filter(|it| it.since <= height).map(|it| it.name.kind).min()
+        })
+        .await
     }
 
     /// In a split project the lease is in a ring of its own, so this shows no newer state of the files.

@@ -8,18 +8,18 @@ use crate::Error;
 use crate::lock_table::Lock;
 use crate::volume::Description;
 
-const BUSY: Result<()> = Err(Error::Posix(Errno::AGAIN));
+pub const BUSY: Result<()> = Err(Error::Posix(Errno::AGAIN));
 
-fn exclusive(owner: u64) -> Lock {
+pub fn exclusive(owner: u64) -> Lock {
     Lock { owner, handle: owner, pid: 1, is_flock: false, is_exclusive: true, first: 0, last: 99 }
 }
 
-fn shared(owner: u64) -> Lock {
+pub fn shared(owner: u64) -> Lock {
     Lock { is_exclusive: false, ..exclusive(owner) }
 }
 
 /// Two mounts, each with the file `f` open.
-async fn two_sites(store: &Shared<Store>, text: &str) -> [(Site, Inode); 2] {
+pub async fn two_sites(store: &Shared<Store>, text: &str) -> [(Site, Inode); 2] {
     let here = Site::new(store).await;
     here.save("f", text).await;
     let there = Site::new(store).await;
@@ -223,6 +223,93 @@ async fn take_the_log_in(store: &Shared<Store>, log: &str) {
     there.save("f", "1").await;
 }
 
+/// Has the next write-back change the first byte of a file, as a mapping's page does.
+fn map_a_page(site: &Site) {
+    let (volume, is_dirty) = (Arc::downgrade(&site.volume), Mutex::new(true));
+    let write_back = move |inode| {
+        if std::mem::take(&mut *is_dirty.lock()) {
+            volume.upgrade().unwrap().write(inode, 0, b"M").unwrap();
+        }
+    };
+    _ = site.volume.write_back.set(Arc::new(write_back));
+}
+
+#[test]
+fn a_page_that_a_passed_holder_has_mapped_never_takes_the_name_after_the_unlock() {
+    // The mount may have found out or not, and a program may lock the file again at once.
+    for (wait, locks_again) in [(0, false), (20_000, false), (0, true), (20_000, true)] {
+        with_seeds(5, async |store| {
+            let [(here, mine), _] = two_sites(&store, "0").await;
+            here.volume.lock(mine, exclusive(1), None).await.unwrap();
+            store.lock().leases.clear();
+            pass(wait).await;
+            map_a_page(&here);
+            here.volume.unlock(mine, exclusive(1)).await.unwrap();
+            if locks_again && here.volume.lock(mine, exclusive(1), None).await.is_ok() {
+                here.volume.unlock(mine, exclusive(1)).await.unwrap();
+            }
+            pass(30_000).await;
+            assert_eq!(listing(&store), "f=0 f.conflict=M");
+        });
+    }
+}
+
+#[test]
+fn a_write_just_after_an_unlock_does_not_conflict_with_the_end_of_its_own_lease() {
+    with_seeds(40, async |store| {
+        let [(here, mine), _] = two_sites(&store, "0").await;
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        map_a_page(&here);
+        here.volume.unlock(mine, exclusive(1)).await.unwrap();
+        for _ in 0..20 {
+            pass(fastrand::u64(..80)).await;
+            here.add(mine, "x");
+        }
+        pass(30_000).await;
+        assert_eq!(listing(&store), format!("f=M{}", "x".repeat(20)));
+        assert!(store.lock().leases.is_empty());
+    });
+}
+
+#[test]
+fn a_lock_does_not_end_well_while_keel_may_undo_the_commit_that_removed_a_journal() {
+    for downgrades in [false, true] {
+        let end = async |site: &Site| {
+            let file = site.find("f").await.unwrap();
+            let ended = if downgrades {
+                site.volume.lock(file, shared(1), None).await
+            } else {
+                site.volume.unlock(file, exclusive(1)).await
+            };
+            ended.map_err(|error| error.errno())
+        };
+        with_seeds(3, async |store| {
+            let (here, _) = with_a_log(&store, "f-journal").await;
+            store.lock().failure = Some(Error::Unavailable("an outage".into()));
+            here.remove("f-journal", false).await.unwrap();
+            assert_eq!(end(&here).await, Err(Errno::NOLCK));
+        });
+        with_seeds(3, async |store| {
+            let (mut here, _) = with_a_log(&store, "f-journal").await;
+            // The mount stalls, so it renews nothing, and another site rolls the journal back.
+            drop(here.tasks.remove(1));
+            pass(61_000).await;
+            here.find("f-journal").await.unwrap();
+            store.lock().leases.clear();
+            Site::new(&store).await.remove("f-journal", false).await.unwrap();
+            here.volume.remove(ROOT, "f-journal", false).await.unwrap();
+            pass(1000).await;
+            assert_eq!(end(&here).await, Err(Errno::NOLCK));
+        });
+        with_seeds(3, async |store| {
+            let (here, _) = with_a_log(&store, "f-journal").await;
+            here.remove("f-journal", false).await.unwrap();
+            assert_eq!(end(&here).await, Ok(()));
+            assert_eq!(listing(&store), "f=0");
+        });
+    }
+}
+
 #[test]
 fn a_passed_holders_log_never_comes_back_beside_its_database() {
     for (name, wait) in [("f-wal", 0), ("f-wal", 20_000), ("f-journal", 0), ("f.wal", 0)] {
@@ -321,7 +408,7 @@ fn locks_on_one_machine_match_a_table_of_each_byte() {
                     held[owner].fill(None);
                 }
                 1..4 => {
-                    volume.unlock(file, lock).await;
+                    volume.unlock(file, lock).await.unwrap();
                     held[owner][first..=last].fill(None);
                 }
                 _ if is_free => {

@@ -2,8 +2,10 @@
 
 mod conflicts;
 mod fake;
+mod hard_links;
 mod journal;
 mod links;
+mod locked_names;
 mod locks;
 mod model;
 mod order;

@@ -119,7 +119,7 @@ fn a_writer_leaves_no_copy_only_if_it_has_itself_taken_a_lock_since_and_never_re
         overwrite(&here, "f", writer, "H").await;
         colleague_saves(&here, &there, "f").await;
         if is_anew {
-            here.volume.unlock(file, lock).await;
+            here.volume.unlock(file, lock).await.unwrap();
             here.volume.lock(file, lock, None).await.unwrap();
         }
         overwrite(&here, "f", writer, "H").await;

@@ -242,7 +242,8 @@ impl Volume {
         {
             return Ok(Outcome::Saved { revision: change.revision, number, content });
         }
-        let theirs = if is_live && is_for_locking { self.remote.find(&change.path).await? } else { None };
+        let theirs =
+            if is_live && !change.path.ends_with('/') { self.remote.find(&change.path).await? } else { None };
         let theirs = theirs.filter(|it| it.path == change.path).and_then(|it| it.stored);
         Ok(Outcome::Overtaken { latest, is_live, theirs: theirs.filter(|it| it.number == latest) })
     }

@@ -65,7 +65,9 @@ impl EarlyUpload {
             Event::Written { offset: from, .. } | Event::Resized { size: from, .. } => {
                 *from >= self.progress.taken.load(Relaxed)
             }
-            Event::Described(_) | Event::Sent(_) | Event::Failed(_) | Event::Leased(_) => true,
+            Event::Described(_) | Event::Sent(_) | Event::Failed(_) | Event::Leased(_) | Event::KeepsMode => {
+                true
+            }
             Event::Follows(_) | Event::Closed(_) | Event::Advanced(_) | Event::Skipped => true,
             _ => false,
         }

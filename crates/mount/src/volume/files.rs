@@ -169,7 +169,10 @@ impl Volume {
         if let Standing::Unlinked(change) = &mut node.standing {
             events.into_iter().for_each(|event| change.apply(event));
             node.attributes = change.attributes;
-        } else if node.path.is_empty() || (node.folder.is_some() && !node.is_named()) {
+        } else if node.path.is_empty()
+            || node.endpoint.is_some()
+            || (node.folder.is_some() && !node.is_named())
+        {
             // The top of a project has no marker.
             let mut change = node.new_change();
             events.into_iter().for_each(|event| change.apply(event));
@@ -181,6 +184,9 @@ impl Volume {
                 None => Some(Event::Begun(node.new_change())),
             };
             let mut all = Vec::from_iter(first.map(|event| (token, event)));
+            if node.token.is_none() && node.stored.is_some() && node.folder.is_none() {
+                all.push((token, Event::KeepsMode));
+            }
             all.extend(pending.follows(token));
             all.extend(leased.map(|event| (token, event)));
             all.extend(events.into_iter().map(|event| (token, event)));

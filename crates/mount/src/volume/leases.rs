@@ -35,6 +35,17 @@ const RETRY: Duration = Duration::from_secs(1);
 /// Whoever changes a lease in Keel has its mutex.
 pub type Leases = BTreeMap<LeaseName, Arc<Mutex<Lease>>>;
 
+/// The files whose last exclusive lock has ended while a program may have had them mapped. Each goes on resting on its
+/// lease until its pages have been collected.
+pub type Unlocked = BTreeMap<Inode, Unlock>;
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Unlock {
+    path: String,
+    /// Tells it from a later one.
+    tick: u64,
+}
+
 #[derive(Default)]
 pub struct Lease {
     tenure: Tenure,
@@ -72,9 +83,7 @@ impl Volume {
             return Err(Error::Leased(Rival::File));
         }
         let mut lease = lease.lock_owned().await;
-        if matches!(lease.tenure, Tenure::Held(since) if self.remote.now() > since + 2 * RENEW_EVERY) {
-            self.renew_lease(name, &mut lease).await?;
-        }
+        self.renew_if_overdue(name, &mut lease).await?;
         if !matches!(lease.tenure, Tenure::Held(_)) {
             self.take(name, &mut lease).await?;
         }
@@ -89,6 +98,11 @@ impl Volume {
         if self.state.lock().has_lost_lock_at(&name.path) {
             return Err(Error::Leased(Rival::File));
         }
+        // It could not be given up.
+        if let Some(refusal) = self.state.lock().refusal_in_line().filter(|_| !name.is_of_a_folder()) {
+            return Err(refusal);
+        }
+        self.collect_unlocked(&name.path).await?;
         let earlier = self.state.lock().pending.under_lease(&name.path);
         self.flush(earlier).await.or_else(Error::unless_conflict)?;
         let began = self.remote.now();
@@ -102,6 +116,33 @@ impl Volume {
         }
         self.follow_last_holder().await?;
         lease.tenure = Tenure::Held(began);
+        Ok(())
+    }
+
+    /// Finds out whether a rival has passed a lease that is in use. Its locks are then lost.
+    pub(super) async fn confirm_lease(&self, name: &LeaseName) -> Result<()> {
+        let Some(lease) = self.state.lock().leases.get(name).cloned() else { return Ok(()) };
+        self.renew_if_overdue(name, &mut *lease.lock().await).await
+    }
+
+    /// For an update that cannot have this lease as its guard. Fails if the locks on this name are lost.
+    pub(super) async fn require_lock_kept(&self, path: &str) -> Result<()> {
+        let name = LeaseName::exclusive(path);
+        let lease = self.state.lock().leases.get(&name).cloned();
+        if let Some(lease) = lease {
+            let mut lease = lease.lock().await;
+            if matches!(lease.tenure, Tenure::Held(_)) {
+                self.renew_lease(&name, &mut lease).await?;
+            }
+        }
+        let state = self.state.lock();
+        state.locked_at(path).try_for_each(|inode| state.require_lease_kept(inode))
+    }
+
+    async fn renew_if_overdue(&self, name: &LeaseName, lease: &mut Lease) -> Result<()> {
+        if matches!(lease.tenure, Tenure::Held(since) if self.remote.now() > since + 2 * RENEW_EVERY) {
+            self.renew_lease(name, lease).await?;
+        }
         Ok(())
     }
 
@@ -152,15 +193,34 @@ impl Volume {
     /// The event that comes before an edit of this file, if that rests on an exclusive lease, even one that is lost.
     pub(super) fn lease_before_edit(&self, state: &State, inode: Inode) -> Option<Event> {
         let node = state.tree.node(inode).ok().filter(|node| node.lost_path.is_none())?;
-        let is_exclusive =
-            |inode: &Inode| state.locked.get(inode).is_some_and(|it| it.lease == Some(LeaseKind::Exclusive));
-        let path = match UnderLease::database_of(&node.path) {
-            Some(database) if state.locked_at(database).any(|it| is_exclusive(&it)) => database,
-            _ if is_exclusive(&inode) => &node.path,
-            _ => return None,
-        };
+        let was_unlocked = state.unlocked.get(&inode).is_some_and(|it| it.path == node.path);
+        let path = state.lock_over(&node.path).or(was_unlocked.then_some(node.path.as_str()))?;
         let after = state.change_of(node).map_or(Change::FIRST, |change| change.revision);
         Some(Event::Leased(UnderLease { path: path.into(), holder: self.settings.holder?, after }))
+    }
+
+    /// Call this as the last lock ends of a file that has had an exclusive lease.
+    pub(super) fn note_unlock(&self, state: &mut State, inode: Inode) {
+        let may_be_mapped = state.tree.node(inode).is_ok_and(|node| node.writers > 0);
+        let Some(path) = state.lock_name(inode).filter(|_| may_be_mapped).map(str::to_owned) else { return };
+        // One that was lost has been forgotten.
+        state.leases.entry(LeaseName::exclusive(&path)).or_default();
+        self.new_lease.notify_one();
+        let tick = state.tree.tick();
+        state.unlocked.insert(inode, Unlock { path, tick });
+    }
+
+    /// Collects the pages of the files that were unlocked under this name. Their later edits rest on no lease.
+    async fn collect_unlocked(&self, path: &str) -> Result<()> {
+        let unlocked = Vec::from_iter(self.state.lock().unlocked_at(path));
+        for (inode, unlock) in unlocked {
+            self.collect_mapped_writes(inode).await?;
+            let unlocked = &mut self.state.lock().unlocked;
+            if unlocked.get(&inode) == Some(&unlock) {
+                unlocked.remove(&inode);
+            }
+        }
+        Ok(())
     }
 
     fn holder(&self) -> Result<Holder> {
@@ -286,12 +346,14 @@ impl Volume {
             let mut state = self.state.lock();
             let mut in_use = BTreeMap::<_, Vec<_>>::new();
             state.leases_in_use().for_each(|(inode, name)| in_use.entry(name).or_default().push(inode));
+            let unlocked =
+                BTreeSet::from_iter(state.unlocked.values().map(|it| LeaseName::exclusive(&it.path)));
             state.leases.retain(|name, lease| {
                 let is_awaited = Arc::strong_count(lease) > 1;
                 let Ok(mut lease) = lease.clone().try_lock_owned() else { return true };
                 // A locked file may have been renamed to this name.
                 lease.files.extend(in_use.get(name).into_iter().flatten());
-                let may_be_own = lease.tenure != Tenure::Free;
+                let may_be_own = lease.tenure != Tenure::Free || unlocked.contains(name);
                 if may_be_own {
                     tokio::spawn(self.clone().tend(name.clone(), lease, in_use.contains_key(name)));
                 }
@@ -306,6 +368,7 @@ impl Volume {
         if is_in_use || folders_of(folder_of(&name.path)).any(|it| self.state.lock().pending.is_held(it)) {
             lease.last_used = now;
         }
+        let is_stopped = !name.is_of_a_folder() && self.state.lock().refusal_in_line().is_some();
         if now < lease.next_try {
             return;
         }
@@ -314,11 +377,12 @@ impl Volume {
             None => None,
         };
         let mut result = match saved {
-            // A file that Keel refuses may stay pending for good. Only a guarded one keeps the lease then.
-            Some(Err(error @ Error::Unavailable(_))) => Err(error),
-            Some(Err(error)) if !self.state.lock().guarded_by(&name.path).is_empty() => Err(error),
+            Some(Err(error)) if !name.is_of_a_folder() || matches!(error, Error::Unavailable(_)) => {
+                Err(error)
+            }
             Some(_) => self.end_lease(&name, &mut lease).await,
-            None if lease.saving.is_none() && now >= lease.last_used + 2 * TICK => {
+            // A refused file has its own, slower retries.
+            None if lease.saving.is_none() && !is_stopped && now >= lease.last_used + 2 * TICK => {
                 let saving = self.clone().save_what_was_guarded(name.path.clone(), lease.files.clone());
                 let saving = tokio::spawn(saving);
                 lease.saving = Some(AbortOnDropHandle::new(saving));
@@ -336,15 +400,26 @@ impl Volume {
 
     async fn save_what_was_guarded(self: Arc<Self>, path: String, files: BTreeSet<Inode>) -> Result<()> {
         for inode in files {
-            self.collect_mapped_writes(inode).await?;
+            if self.state.lock().unlocked.get(&inode).is_none_or(|it| it.path != path) {
+                self.collect_mapped_writes(inode).await?;
+            }
         }
-        let tokens = {
+        self.collect_unlocked(&path).await?;
+        let (tokens, last, others) = {
             let state = self.state.lock();
             let removals = state.pending.removals().below("").map(|(_, token)| token);
-            Vec::from_iter(removals.chain(state.guarded_by(&path)))
+            let folders = state.pending.changed_folders().into_iter().map(|(_, token)| token);
+            let others = Vec::from_iter(removals.chain(folders));
+            (Vec::from_iter(state.guarded_by(&path)), state.pending.order.last(), others)
         };
-        let (own, others) = tokio::join!(self.flush(tokens), self.flush_finished());
-        own.or_else(Error::unless_conflict).and(others)
+        let (own, closed, others) =
+            tokio::join!(self.flush(tokens), self.flush_closes(last), self.flush(others));
+        own.or_else(Error::unless_conflict).and(closed)?;
+        match others {
+            Err(error @ Error::Unavailable(_)) => Err(error),
+            // A folder that Keel refuses may stay pending for good, and holds nothing back.
+            _ => Ok(()),
+        }
     }
 }
 
@@ -354,6 +429,37 @@ impl State {
         self.leased().filter_map(|(inode, path)| {
             Some((inode, LeaseName { path: path.into(), kind: self.locked[&inode].lease? }))
         })
+    }
+
+    /// The name whose exclusive lock here, even a lost one, every change of this path rests on. A lock is of a name, so it
+    /// does not matter which inode has that now.
+    pub(super) fn lock_over<'a>(&self, path: &'a str) -> Option<&'a str> {
+        let is_exclusive = |inode| self.locked[&inode].lease == Some(LeaseKind::Exclusive);
+        let mut names = UnderLease::database_of(path).into_iter().chain([path]);
+        names.find(|name| self.locked_at(name).any(is_exclusive))
+    }
+
+    /// Why Keel refuses the file that all later ones wait for.
+    fn refusal_in_line(&self) -> Option<Error> {
+        let (_, token) = self.pending.order.within(..).next()?;
+        let Change { path, trouble, .. } = &self.pending.get(token).filter(|it| it.is_refused)?.change;
+        let why = trouble.as_deref().unwrap_or_default();
+        Some(Error::Refused(Errno::NOLCK, format!("{path} must be saved first, and is refused: {why}")))
+    }
+
+    fn unlocked_at(&self, path: &str) -> impl Iterator<Item = (Inode, Unlock)> {
+        let at_path = self.unlocked.iter().filter(move |(_, unlock)| unlock.path == path);
+        at_path.map(|(inode, unlock)| (*inode, unlock.clone()))
+    }
+
+    /// Notes the removal of this file, which may be the log of a locked database.
+    pub(super) fn note_commit(&mut self, removed: &str) {
+        let Some(database) = UnderLease::database_of(removed) else { return };
+        for inode in Vec::from_iter(self.locked_at(database)) {
+            self.locked
+                .entry(inode)
+                .and_modify(|it| it.has_committed = it.lease == Some(LeaseKind::Exclusive));
+        }
     }
 
     fn guarded_by(&self, path: &str) -> BTreeSet<Token> {

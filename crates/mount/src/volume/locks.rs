@@ -33,7 +33,7 @@ use crate::{Error, Result};
 pub const ASK_EVERY: Duration = Duration::from_millis(100);
 /// The kernel tells of a file's last `close` only after that has returned. So a lock whose file may just have been
 /// closed is waited for this long.
-const CLOSE_TAKES: Duration = Duration::from_millis(250);
+pub const CLOSE_TAKES: Duration = Duration::from_millis(250);
 
 /// The bytes that SQLite locks in a database.
 const SQLITE_LOCKS: Range<u64> = 0x4000_0000..0x4000_0200;
@@ -50,6 +50,10 @@ pub struct LockedFile {
     pub leased_at: Duration,
     /// Whether that lease has lapsed, so that another site may have had the lock too.
     pub is_lost: bool,
+    /// Whether its log has been removed under its exclusive lock, which is how SQLite commits.
+    pub has_committed: bool,
+    /// Where its name has been renamed to, since another's save took that from it.
+    pub moved_to: Option<String>,
     last_close: Option<Duration>,
 }
 
@@ -93,9 +97,11 @@ impl Volume {
         }
     }
 
-    pub async fn unlock(&self, inode: Inode, range: Lock) {
-        self.save_removals_before(inode, &range).await;
+    /// The lock ends even if this fails.
+    pub async fn unlock(&self, inode: Inode, range: Lock) -> Result<()> {
+        let saved = self.save_removals_before(inode, &range).await;
         self.change_locks(inode, |table| table.clear(&range));
+        saved.map_err(no_lock)
     }
 
     /// A lock that excludes this one. Another mount's is given as one of all the bytes, by no process.
@@ -114,6 +120,7 @@ impl Volume {
         };
         let Some(name) = name else { return Ok(None) };
         let kind = if lock.is_exclusive { LeaseKind::Exclusive } else { LeaseKind::Shared };
+        self.require_round();
         let theirs = self.rival_shown(name, kind).await.map_err(no_lock)?;
         Ok(theirs.map(|kind| Lock {
             pid: 0,
@@ -122,6 +129,11 @@ impl Volume {
             last: i64::MAX as u64,
             ..lock
         }))
+    }
+
+    /// A lock that takes no lease must follow every exclusive one that was given before it, and what that has saved.
+    fn require_round(&self) {
+        self.freshness.require_round_since(self.remote.now());
     }
 
     /// As [`Self::rival_of`], and as recent as what the mount shows.
@@ -205,16 +217,31 @@ impl Volume {
         if let Some(name) = &name {
             if needs_lease {
                 lease = self.lease_for_a_lock(&LeaseName { path: name.clone(), kind }).await?;
+            } else {
+                self.require_round();
             }
             if lease.is_none() && (needs_lease || self.rival_shown(name.clone(), kind).await?.is_some()) {
                 return Ok(false);
             }
+            let version = || self.state.lock().tree.node(inode).map(|it| it.stored.map(|it| it.number));
+            let before = version()?;
             if !self.make_current(inode, name, needs_lease, &lock).await? {
                 return Ok(false);
             }
+            // The new version may be the half-done work of a holder that has come since.
+            if lease.is_none()
+                && version()? != before
+                && self.rival_of(&LeaseName { path: name.clone(), kind }).await?.is_some()
+            {
+                return Ok(false);
+            }
+            // The last holder may have saved in another ring since that round.
+            if lease.is_none() && !self.remote.is_in_one_ring() {
+                self.require_round();
+            }
         }
         if !lock.is_exclusive {
-            self.save_removals_before(inode, &lock).await;
+            self.save_removals_before(inode, &lock).await?;
         }
         let mut state = self.state.lock();
         if state.in_the_way(inode, &lock).is_some() {
@@ -287,6 +314,9 @@ impl Volume {
             {
                 // Another lock has brought it up to date meanwhile.
                 continue;
+            } else if !is_same && SQLITE_LOCKS.contains(&lock.first) && state.locked.contains_key(&inode) {
+                // SQLite then gives up its shared lock, and begins again.
+                return Ok(false);
             } else if !is_same && !state.may_get_other_bytes(inode, theirs)? {
                 return Err(Errno::STALE.into());
             } else if node.writers == 0 {
@@ -328,24 +358,36 @@ impl Volume {
 
     /// Before an exclusive lock ends, saves the removals whose paths begin with its file's. SQLite commits by removing
     /// its journal, and another site would undo that commit if this mount stopped and left the journal in Keel.
-    async fn save_removals_before(&self, inode: Inode, range: &Lock) {
-        let removals = {
+    /// So this fails if that may yet happen, or may have.
+    async fn save_removals_before(&self, inode: Inode, range: &Lock) -> Result<()> {
+        let (name, removals) = {
             let state = self.state.lock();
             let ends = |it: &Lock| it.is_exclusive && it.owner == range.owner && it.overlaps(range);
             let is_ended = state.locked.get(&inode).is_some_and(|file| file.table.locks().iter().any(ends));
-            let Some(name) = state.lock_name(inode).filter(|_| is_ended) else { return };
-            Vec::from_iter(state.pending.removals().below(name).map(|(_, token)| token))
+            let Some(name) = state.lock_name(inode).filter(|_| is_ended) else { return Ok(()) };
+            (name.to_owned(), Vec::from_iter(state.pending.removals().below(name).map(|(_, token)| token)))
         };
-        // The lock must end all the same. The lease stays until they are saved.
-        _ = self.flush(removals).await;
+        let saved = self.flush(removals).await;
+        let take_commit = |file: &mut LockedFile| std::mem::take(&mut file.has_committed);
+        if !self.state.lock().locked.get_mut(&inode).is_some_and(take_commit) {
+            // The lease stays until they are saved.
+            return Ok(());
+        }
+        saved?;
+        // A journal that a rival has rolled back is gone too.
+        self.confirm_lease(&LeaseName::exclusive(&name)).await?;
+        self.state.lock().require_lease_kept(inode)
     }
 
     fn change_locks(&self, inode: Inode, change: impl FnOnce(&mut LockTable)) {
-        let locked = &mut self.state.lock().locked;
-        let Some(file) = locked.get_mut(&inode) else { return };
+        let mut state = self.state.lock();
+        let Some(file) = state.locked.get_mut(&inode) else { return };
         change(&mut file.table);
         if file.table.locks().is_empty() {
-            locked.remove(&inode);
+            if file.lease == Some(LeaseKind::Exclusive) {
+                self.note_unlock(&mut state, inode);
+            }
+            state.locked.remove(&inode);
         }
         self.unlocked.notify_waiters();
     }
@@ -376,7 +418,8 @@ impl State {
     pub(super) fn lock_name(&self, inode: Inode) -> Option<&str> {
         let node =
             self.tree.node(inode).ok().filter(|node| !matches!(node.standing, Standing::Unlinked(_)))?;
-        Some(node.lost_path.as_ref().unwrap_or(&node.path))
+        let moved_to = self.locked.get(&inode).and_then(|file| file.moved_to.as_ref());
+        Some(moved_to.or(node.lost_path.as_ref()).unwrap_or(&node.path))
     }
 
     /// The files of this name that have locks, even lost ones.

@@ -14,7 +14,7 @@ use super::names::PATH_BYTES;
 use super::{Recency, Stat, State, Volume, WINDOW};
 use crate::freshness::{Need, Stamp};
 use crate::remote::Item;
-use crate::tree::{Folder, Inode, Node, Slot, Standing, is_a_name, name_of};
+use crate::tree::{Endpoint, Folder, Inode, Node, Slot, Standing, is_a_name, name_of};
 use crate::{Error, Result};
 
 /// About what a listing takes for each name. A lookup lists the whole folder once single lookups there have taken as long
@@ -33,6 +33,7 @@ pub struct Listed {
     pub name: String,
     pub inode: Inode,
     pub kind: Kind,
+    pub endpoint: Option<Endpoint>,
 }
 
 /// The start of a read of a folder.
@@ -69,7 +70,8 @@ impl Volume {
         let tree = &mut self.state.lock().tree;
         tree.folder_mut(inode).into_iter().for_each(|folder| folder.shown = Some(shown));
         let dots = [(".", inode), ("..", tree.node(inode)?.parent)];
-        let dots = dots.map(|(name, inode)| Listed { name: name.into(), inode, kind: Kind::Folder });
+        let dots =
+            dots.map(|(name, inode)| Listed { name: name.into(), inode, kind: Kind::Folder, endpoint: None });
         Ok(Vec::from_iter(dots.into_iter().chain(names)))
     }
 
@@ -281,7 +283,8 @@ impl State {
     fn names_if_unmixed(&self, inode: Inode) -> Result<Option<Vec<Listed>>> {
         let (path, folder) = self.tree.folder(inode)?;
         let listed = |(name, inode): (&str, _)| {
-            Ok(Listed { name: name.into(), inode, kind: self.tree.node(inode)?.attributes.kind })
+            let node = self.tree.node(inode)?;
+            Ok(Listed { name: name.into(), inode, kind: node.attributes.kind, endpoint: node.endpoint })
         };
         (!folder.is_mixed || self.pending.is_held(path))
             .then(|| folder.children().map(listed).collect())
@@ -302,7 +305,7 @@ impl State {
                     pending.saves().below(&node.path).next().is_some()
                         || self.frozen.iter().any(|path| path.starts_with(&node.path))
                 }
-                Some(node) => node.token.is_some(),
+                Some(node) => node.token.is_some() || node.endpoint.is_some(),
                 None => {
                     folder.slot(name).is_removed
                         && ["", "/"].iter().any(|end| pending.removals().has(&format!("{path}{name}{end}")))
@@ -346,6 +349,10 @@ impl State {
         let (is_overtaken, is_local) = (slot.changed > reading.tick, self.is_decided_here(parent, name)?);
         let number = |stored: Option<crate::remote::Stored>| stored.map(|stored| stored.number);
         let mut has_new_marker = false;
+        let is_locked = slot.inode.is_some_and(|inode| self.locked.contains_key(&inode));
+        let is_anew = item
+            .as_ref()
+            .is_some_and(|it| it.stored.is_some_and(|theirs| self.may_be_made_anew(&it.path, theirs)));
         let agrees = match (slot.inode.map(|inode| self.tree.node_mut(inode)).transpose()?, &item) {
             (Some(node), Some(item)) if node.folder.is_some() && node.path == item.path => {
                 // A recovery may take a marker back to an earlier version.
@@ -358,6 +365,14 @@ impl State {
                 true
             }
             (Some(node), Some(item)) => {
+                // Another's `touch` or `chmod` does not take a file from those who write or lock it.
+                has_new_marker = (is_locked || (node.writers > 0 && !is_anew))
+                    && !is_local
+                    && !is_overtaken
+                    && item.stored.is_some_and(|theirs| node.is_only_described_by(&item.path, theirs));
+                if has_new_marker {
+                    node.take_marker(item.stored);
+                }
                 let is_newly_lost = node.stored.map(|it| it.is_lost) < item.stored.map(|it| it.is_lost);
                 node.path == item.path && number(node.stored) == number(item.stored) && !is_newly_lost
             }
@@ -384,7 +399,15 @@ impl State {
             let as_of = reading.stamp.as_of();
             let is_news =
                 slot.stamp.is_some_and(|it| it.ended(Some(reading.stamp)).as_of() + WINDOW >= as_of);
-            let is_news_until = if is_news { as_of + 2 * WINDOW } else { Duration::ZERO };
+            let mut is_news_until = if is_news { as_of + 2 * WINDOW } else { Duration::ZERO };
+            // The same bytes are no news.
+            if let Some((inode, item)) = slot.inode.zip(item.as_ref())
+                && let (old, Some(theirs)) = (self.tree.node(inode)?, item.stored)
+                && old.is_only_described_by(&item.path, theirs)
+                && !self.may_be_made_anew(&item.path, theirs)
+            {
+                is_news_until = old.is_news_until;
+            }
             let node = item.map(|it| Node { is_news_until, ..Node::of_stored(it.path, it.stored) });
             self.tree.folder_mut(parent)?.is_mixed |=
                 kind_before != node.as_ref().map(|it| it.attributes.kind);

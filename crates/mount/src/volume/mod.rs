@@ -9,6 +9,7 @@ mod early;
 mod files;
 mod folder_times;
 mod freeze;
+mod hard_links;
 mod kept_names;
 mod leases;
 mod links;
@@ -49,7 +50,7 @@ use crate::journal::{Change, Failures, Log, Move, Notice, Spool};
 use crate::lock_table::Lock;
 use crate::pending::Pending;
 use crate::remote::{Holder, Remote};
-use crate::tree::{Inode, Node, ROOT, Standing, Tree};
+use crate::tree::{Endpoint, Inode, Node, ROOT, Standing, Tree};
 use crate::{Error, Result};
 
 /// How long after another's save the mount may still show what was before. The promise is a second.
@@ -123,6 +124,7 @@ struct State {
     /// The files that were made exclusively in Keel and still have their names, since any of them may be a lock.
     lock_files: BTreeSet<String>,
     locked: locks::Locked,
+    unlocked: leases::Unlocked,
     awaited_locks: Vec<(Inode, Lock)>,
     leases: leases::Leases,
     /// The latest marker of the mounted folder that the feed has shown.
@@ -143,6 +145,7 @@ pub struct Stat {
     pub changed: Timestamp,
     pub accessed: Option<Timestamp>,
     pub is_unlinked: bool,
+    pub endpoint: Option<Endpoint>,
 }
 
 /// A volume's own tasks, which end when this is dropped.
@@ -181,6 +184,7 @@ impl Volume {
             hiding: Default::default(),
             lock_files: Default::default(),
             locked,
+            unlocked: Default::default(),
             awaited_locks: Vec::new(),
             leases,
             top_marker,
@@ -294,6 +298,7 @@ impl State {
             changed: node.changed,
             accessed: node.accessed,
             is_unlinked,
+            endpoint: node.endpoint,
         })
     }
 

@@ -215,6 +215,13 @@ impl Volume {
                 }
             }
             if rest.is_empty() {
+                // A request that was held up may have applied between the two walks.
+                if !left.is_empty() {
+                    let still = BTreeMap::from_iter(self.remote.walk(&plan.from).await?);
+                    if left.iter().any(|path| !still.contains_key(*path)) {
+                        continue;
+                    }
+                }
                 let planned = BTreeSet::from_iter(plan.files.iter().map(|file| &file.path));
                 let is_new = |path: &&String| !still_waits && !path.ends_with('/') && !planned.contains(path);
                 for path in left.into_iter().chain(old.keys().filter(is_new)) {

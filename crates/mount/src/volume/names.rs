@@ -7,7 +7,7 @@ use super::{Stat, State, Volume};
 use crate::journal::{Change, Contents, Event, Token};
 use crate::order::SETTLE;
 use crate::remote::{Save, Stored, Turn};
-use crate::tree::{Inode, Node, Standing, folders_of, is_a_name, is_within, name_of, wall_time};
+use crate::tree::{Endpoint, Inode, Node, Standing, folders_of, is_a_name, is_within, name_of, wall_time};
 use crate::{Error, Result};
 
 pub const NAME_BYTES: usize = 255;
@@ -30,13 +30,20 @@ pub enum New<'a> {
     Link {
         target: &'a [u8],
     },
+    /// An exclusive file that begins with the bytes and attributes of this one.
+    Copy(&'a Change),
+    Endpoint {
+        mode: u32,
+        kind: Endpoint,
+    },
 }
 
 impl Volume {
     pub async fn make(&self, parent: Inode, name: &str, new: New<'_>) -> Result<Stat> {
         let _naming = self.naming.read().await;
         let (kind, mode) = match new {
-            New::File { mode, .. } => (Kind::File, mode),
+            New::File { mode, .. } | New::Endpoint { mode, .. } => (Kind::File, mode),
+            New::Copy(_) => (Kind::File, 0),
             New::Folder { mode } => (Kind::Folder, mode),
             New::Link { .. } if self.settings.may_save_links => (Kind::Link, 0),
             New::Link { .. } => {
@@ -44,9 +51,19 @@ impl Volume {
             }
         };
         let (path, time) = (self.state.lock().new_path(parent, name, kind)?, wall_time());
-        let node = Node::new(path, Attributes::new(kind, mode, time), time, None);
+        let mut node = Node::new(path, Attributes::new(kind, mode, time), time, None);
+        let mut change = node.new_change();
+        if let New::Copy(source) = new {
+            node.attributes = source.attributes;
+            change = Change {
+                attributes: source.attributes,
+                contents: source.contents.clone(),
+                revision: source.revision,
+                ..change
+            };
+        }
         self.know(parent, name, self.usual_need()?).await?;
-        let mut events = vec![Event::Begun(node.new_change())];
+        let mut events = vec![Event::Begun(change.clone())];
         if let New::Link { target } = new {
             events.push(Event::Written { offset: 0, run: self.spool.lock().append(target)?, time });
         }
@@ -57,11 +74,14 @@ impl Volume {
                 // It has appeared since the caller looked. The kernel looks again, and opens it.
                 (Some(_), New::File { is_exclusive: false, .. }) => return Err(Errno::STALE.into()),
                 (Some(_), _) => return Err(Errno::EXIST.into()),
-                (None, New::File { is_exclusive: true, .. }) if !is_held => {}
+                (None, New::File { is_exclusive: true, .. } | New::Copy(_)) if !is_held => {}
+                (None, New::Endpoint { kind, .. }) => {
+                    return state.add_new(parent, Node { endpoint: Some(kind), ..node });
+                }
                 (None, _) => return self.make_here(&mut state, parent, node, events),
             }
         }
-        let made = self.make_in_keel(parent, node).await?;
+        let made = self.make_in_keel(parent, node, &change.contents).await?;
         // The file may be a lock. It is made, so the call succeeds. If this fails, so do the reads that would be stale.
         _ = self.follow_last_holder().await;
         Ok(made)
@@ -93,8 +113,8 @@ impl Volume {
         Ok(stat)
     }
 
-    /// Saves an empty file, unless Keel has one of that name.
-    async fn make_in_keel(&self, parent: Inode, mut node: Node) -> Result<Stat> {
+    /// Saves a file, unless Keel has one of that name.
+    async fn make_in_keel(&self, parent: Inode, mut node: Node, contents: &Contents) -> Result<Stat> {
         let (path, attributes) = (node.path.clone(), node.attributes);
         let follows = self.state.lock().pending.order.last();
         let _frozen = self.flush_and_freeze(&[&path]).await?;
@@ -108,7 +128,7 @@ impl Volume {
                     path: &path,
                     replaces,
                     attributes,
-                    contents: &Contents::default(),
+                    contents,
                     uploaded: None,
                     label: None,
                     lease: None,
@@ -230,6 +250,7 @@ impl Volume {
         state.bases.follow_removal(&change.path);
         state.crossings.remove(&change.path);
         state.lock_files.remove(&change.path);
+        state.note_commit(&change.path);
         self.after_removal(state, token);
         state.unlink(inode, change)
     }
@@ -238,7 +259,8 @@ impl Volume {
     /// it would vanish.
     pub(super) fn note_departure(&self, state: &mut State, inode: Inode) -> Result<()> {
         state.touch(inode)?;
-        let is_empty = state.tree.folder(inode)?.1.children().next_back().is_none();
+        let is_endpoint = |(_, child)| state.tree.node(child).is_ok_and(|it| it.endpoint.is_some());
+        let is_empty = state.tree.folder(inode)?.1.children().rev().all(is_endpoint);
         let node = state.tree.node(inode)?;
         if is_empty && node.stored.is_none() && node.token.is_none() && !node.path.is_empty() {
             let (token, now) = (Token(fastrand::u64(..)), self.remote.now());
@@ -266,6 +288,11 @@ impl State {
         }
     }
 
+    /// Whether another site may have broken this mount's lock file, and made its own.
+    pub(super) fn may_be_made_anew(&self, path: &str, theirs: Stored) -> bool {
+        theirs.content.size == 0 && self.lock_files.contains(path)
+    }
+
     pub(super) fn copy_of_change(&self, inode: Inode) -> Result<Change> {
         let node = self.tree.node(inode)?;
         Ok(self.change_of(node).cloned().unwrap_or_else(|| node.new_change()))
@@ -282,7 +309,7 @@ impl State {
     }
 
     fn add_new(&mut self, parent: Inode, mut node: Node) -> Result<Stat> {
-        if node.attributes.kind == Kind::File {
+        if node.attributes.kind == Kind::File && node.endpoint.is_none() {
             (node.opens, node.writers) = (1, 1);
         }
         self.failures.start_afresh(&node.path);

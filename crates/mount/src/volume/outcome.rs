@@ -72,13 +72,19 @@ impl Volume {
             }
             Outcome::Overtaken { theirs: Some(theirs), .. } if state.takes_over(token, theirs) => {
                 let replaces = Some(theirs.number);
-                state.pending.record(vec![(token, Event::Redirected { path, replaces })], now)?;
+                // In this order, a kill between the two drops no mode.
                 if let Some((inode, mode)) = inode.zip(theirs.attributes.mode)
-                    && let node @ Node { has_new_mode: false, .. } = state.tree.node(inode)?
+                    && let node = state.tree.node(inode)?
+                    && node.attributes.mode != Some(mode)
+                    && !has_own_mode(node)
                 {
                     let attributes = Attributes { mode: Some(mode), ..node.attributes };
-                    self.alter(state, inode, vec![Event::Described(attributes)])?;
+                    self.alter(state, inode, vec![Event::Described(attributes), Event::KeepsMode])?;
+                    let stored = &mut state.tree.node_mut(inode)?.stored;
+                    stored.iter_mut().for_each(|stored| stored.attributes.mode = Some(mode));
                 }
+                state.pending.record(vec![(token, Event::Redirected { path, replaces })], now)?;
+                state.pending.entry(token).base = Some(theirs.content);
             }
             Outcome::Overtaken { latest, is_live, theirs } => {
                 let is_moot = is_live && state.only_opens_a_lock_file(token, theirs);
@@ -228,11 +234,33 @@ impl State {
             })
     }
 
-    /// Whether a new file that had the lease has been overtaken only by an empty one, as a site makes that waits for the
-    /// lock. It is then as if it had opened that.
+    /// Whether a write, or any change under a lock, has been overtaken only by a save that changed no byte, as `touch`
+    /// makes. It is then as if that had come first.
     fn takes_over(&self, token: Token, theirs: Stored) -> bool {
-        let node = self.pending.get(token).and_then(|entry| self.tree.node(entry.inode?).ok());
-        theirs.content.size == 0 && node.is_some_and(|it| it.was_leased_unsaved && it.stored.is_none())
+        let Some(entry @ Entry { change, .. }) = self.pending.get(token) else { return false };
+        let node = entry.inode.and_then(|inode| self.tree.node(inode).ok());
+        if theirs.content.size == 0 && node.is_some_and(|it| it.was_leased_unsaved && it.stored.is_none()) {
+            return true;
+        }
+        let (is_same, writes) = match change.replaces {
+            Some(_) => (entry.base == Some(theirs.content), change.contents.unchanged().is_none()),
+            None => (theirs.content.size == 0, change.contents.size() > 0),
+        };
+        if entry.lease().is_none() && self.may_be_made_anew(&change.path, theirs) {
+            return false;
+        }
+        // Of two new modes, neither is dropped in silence.
+        let mode = theirs.attributes.mode;
+        let is_one_mode = |node: &Node| match node.stored {
+            Some(base) => !has_own_mode(node) || base.attributes.mode == mode,
+            None => entry.closes.keeps_mode() && !has_own_mode(node),
+        };
+        let modes_agree =
+            change.is_removal || change.attributes.mode == mode || node.is_some_and(is_one_mode);
+        let are_files = change.attributes.kind == Kind::File && theirs.attributes.kind == Kind::File;
+        let is_wanted =
+            (writes && !change.is_removal) || (entry.lease().is_some() && change.replaces.is_some());
+        is_same && modes_agree && are_files && is_wanted && !entry.is_displaced && !theirs.is_lost
     }
 
     /// Gives a change's node its name back, if another's removal had taken it. `saved` is the version that it has just
@@ -273,6 +301,12 @@ impl State {
             Ok(())
         }
     }
+}
+
+/// Whether a program has given a file a mode that Keel does not have yet.
+fn has_own_mode(node: &Node) -> bool {
+    let saved_mode = |stored| Node::of_stored(String::new(), Some(stored)).attributes.mode;
+    node.has_new_mode || node.stored.is_some_and(|stored| saved_mode(stored) != node.attributes.mode)
 }
 
 /// The path for the losing side of a conflict: `notes.conflict-1a2b3c4d.txt`, in the same folder if there is room.

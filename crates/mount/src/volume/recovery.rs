@@ -132,7 +132,9 @@ impl State {
         let node = self.tree.node_mut(inode)?;
         if node.path == path && node.token.is_none() {
             (node.token, node.attributes, node.stored) = (Some(token), attributes, stored);
-            self.pending.entry(token).inode = Some(inode);
+            let entry = self.pending.entry(token);
+            node.has_new_mode = stored.is_some() && !entry.closes.keeps_mode();
+            entry.inode = Some(inode);
         }
         Ok(())
     }

@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use keel::VersionNumber;
 use keel::exact::Renaming;
 use keel::exact::lease::Rival;
+use keel::{Kind, VersionNumber};
 use rustix::io::Errno;
 
 use super::moves::{Moved, moving, require_room};
@@ -86,6 +86,8 @@ impl Volume {
             return result;
         }
         if !is_folder {
+            let locks = rename.locks(&self.state.lock());
+            try_join_all(locks.iter().map(|name| self.require_lock_kept(name))).await?;
             return self.rename_in_keel(&rename, false).await;
         }
         // These keep other sites' locks from the files, and their folders from the new name while that is still empty.
@@ -192,7 +194,15 @@ impl Volume {
     /// Checks a rename, and makes it if that needs no word with Keel. Returns whether it did.
     fn rename_here(&self, state: &mut State, rename: &Rename, is_folder: bool) -> Result<bool> {
         let Rename { inode, from, to, old_path, new_path, .. } = rename;
-        let target = rename.target(state, is_folder)?;
+        let mut target = rename.target(state, is_folder)?;
+        let is_endpoint = |inode: Inode| state.tree.node(inode).is_ok_and(|it| it.endpoint.is_some());
+        let moves_an_endpoint = is_endpoint(*inode);
+        if let Some(replaced) = target.take_if(|target| moves_an_endpoint || is_endpoint(*target)) {
+            self.remove_with(state, replaced, Vec::new())?;
+        }
+        if moves_an_endpoint {
+            return self.move_unsent_nodes(state, rename).map(|()| true);
+        }
         if is_folder && new_path.starts_with(old_path) {
             return Err(Errno::INVAL.into());
         }
@@ -200,7 +210,10 @@ impl Volume {
         let is_locked =
             state.leased().any(|(_, name)| name == old_path || (is_folder && name.starts_with(old_path)));
         let breaks_order = is_folder && state.pending.last_before_folder(old_path, new_path).is_none();
-        if is_locked || breaks_order || !(is_held(from.0) && is_held(to.0)) {
+        // A change cannot take over bytes that are in Keel, as those of a hard link are.
+        let overwrites_with_saved_bytes =
+            target.is_some() && state.copy_of_change(*inode)?.contents.source().is_some();
+        if is_locked || breaks_order || overwrites_with_saved_bytes || !(is_held(from.0) && is_held(to.0)) {
             if target
                 .is_some_and(|it| state.tree.folder(it).is_ok_and(|(_, it)| it.children().next().is_some()))
             {
@@ -270,10 +283,8 @@ impl Volume {
         let names = {
             let state = self.state.lock();
             let mut names = BTreeSet::new();
-            for (inode, name) in state.leases_in_use() {
-                if inode == rename.inode
-                    || (rename.old_path.ends_with('/') && name.path.starts_with(&rename.old_path))
-                {
+            for (_, name) in state.leases_in_use() {
+                if is_within(&name.path, &rename.old_path) {
                     names.insert(LeaseName { path: rename.path_for(&name.path)?, ..name });
                 }
             }
@@ -289,20 +300,21 @@ impl Volume {
     }
 
     /// The version that a file may replace with no copy, and whether the mount has shown no file there.
-    fn shown_target(&self, rename: &Rename<'_>) -> (Option<VersionNumber>, bool) {
+    fn shown_target(&self, rename: &Rename<'_>) -> (Option<Stored>, bool) {
         let mut state = self.state.lock();
         let target = state.child_of_kind(rename.to.0, rename.to.1, false).ok();
         let is_behind = target.is_some_and(|target| state.is_behind(target));
         let target = target.filter(|_| !is_behind);
         let is_shown =
             |target: &&Node| self.settings.recency == Recency::Fresh || rename.began >= target.is_news_until;
-        let shown = target.and_then(|it| Some(state.tree.node(it).ok().filter(is_shown)?.stored?.number));
+        let shown = target.and_then(|it| state.tree.node(it).ok().filter(is_shown)?.stored);
         (shown, shown.is_none() && !is_behind)
     }
 
     async fn move_file(&self, rename: &Rename<'_>) -> Result<Moved> {
         let stored = self.version_to_move(rename)?;
-        let (mut may_go, is_new_name) = self.shown_target(rename);
+        let (shown, is_new_name) = self.shown_target(rename);
+        let mut may_go = shown.map(|it| it.number);
         let need = Need { as_of: rename.began, ..self.usual_need()? };
         self.freshness.reach(need).await?;
         let since = self.remote.now();
@@ -321,7 +333,9 @@ impl Volume {
             } else if is_live && may_go != Some(latest) {
                 let own =
                     Contents::of(Some(Source { path: rename.old_path.clone(), content: stored.content }));
-                may_go = if is_new_name
+                may_go = if let Some(touched) = self.find_touched(rename, shown).await? {
+                    Some(touched)
+                } else if is_new_name
                     && let Some(alike) = self.find_alike(&rename.new_path, &own, stored.attributes).await?
                 {
                     Some(alike.number)
@@ -355,6 +369,19 @@ impl Volume {
             }
         }
         Err(Errno::BUSY.into())
+    }
+
+    /// The target's latest version, if it has just the bytes of the one that the mount has shown.
+    async fn find_touched(
+        &self,
+        rename: &Rename<'_>,
+        shown: Option<Stored>,
+    ) -> Result<Option<VersionNumber>> {
+        let Some(shown) = shown.filter(|it| it.attributes.kind == Kind::File) else { return Ok(None) };
+        let path = &rename.new_path;
+        let theirs = self.remote.find(path).await?.filter(|item| item.path == *path).and_then(|it| it.stored);
+        let theirs = theirs.filter(|it| it.content == shown.content && it.attributes.kind == Kind::File);
+        Ok(theirs.filter(|it| !self.state.lock().may_be_made_anew(path, *it)).map(|it| it.number))
     }
 
     /// Copies a file that a rename is to replace though the mount has not shown it. Returns the version that it copied.
@@ -444,7 +471,7 @@ impl Volume {
             let numbers =
                 moved.get(&node.path).zip(node.stored).filter(|((old, _), stored)| *old == stored.number);
             let stored = numbers.map(|(&(_, number), stored)| Stored { number, ..stored });
-            if stored.is_none() && node.folder.is_none() {
+            if stored.is_none() && node.folder.is_none() && node.endpoint.is_none() {
                 outdated.push((node.parent, name_of(&node.path).to_owned()));
                 continue;
             }
@@ -482,6 +509,12 @@ impl Volume {
         let Rename { inode, from, to, old_path, new_path, .. } = rename;
         state.failures.follow_rename(old_path, new_path);
         state.lock_files.remove(old_path);
+        for inode in Vec::from_iter(state.locked.keys().copied()) {
+            let left_behind = state.lock_name(inode).filter(|name| is_within(name, old_path));
+            if let Some(Ok(name)) = left_behind.map(|name| rename.path_for(name)) {
+                state.locked.entry(inode).and_modify(|file| file.moved_to = Some(name));
+            }
+        }
         state.tree.take(from.0, from.1)?;
         state.tree.attach(to.0, *inode)?;
         state.tree.node_mut(*inode)?.changed = wall_time();
@@ -503,6 +536,12 @@ impl Rename<'_> {
             Some(_) => state.child_of_kind(self.to.0, self.to.1, is_folder).map(Some),
             None => Ok(None),
         }
+    }
+
+    /// The names whose [locks](State::lock_over) it rests on.
+    fn locks(&self, state: &State) -> BTreeSet<String> {
+        let paths = [&self.old_path, &self.new_path].into_iter();
+        BTreeSet::from_iter(paths.filter_map(|path| state.lock_over(path)).map(str::to_owned))
     }
 
     fn move_bases(&self, state: &mut State, now: Duration) {

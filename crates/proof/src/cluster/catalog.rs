@@ -28,6 +28,12 @@ pub const USERS: &str = "users/";
 
 pub const DEVICES: &str = "devices/";
 
+pub const PEOPLE: &str = "people/";
+
+pub const PROJECTS: &str = "projects/";
+
+pub const REMOVALS: &str = "removals/";
+
 pub const INVITATIONS: &str = "invitations/";
 
 pub const GROUPS: &str = "groups/";
@@ -293,7 +299,7 @@ impl Project {
 }
 
 /// Whether a name is safe in an address, in a file name and on a terminal.
-pub(crate) fn is_plain_name(name: &str) -> bool {
+pub fn is_plain_name(name: &str) -> bool {
     let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
     name.len() <= 63 && name.starts_with(plain) && name.chars().all(|c| plain(c) || "._-".contains(c))
 }
@@ -398,7 +404,7 @@ pub fn device_key(device: &PublicKey) -> Key {
 }
 
 pub fn devices_key(person: &PublicKey) -> Key {
-    key(format!("people/{person}"))
+    key(format!("{PEOPLE}{person}"))
 }
 
 pub fn group_key(group: &PublicKey) -> Key {
@@ -410,7 +416,7 @@ pub fn membership_key(group: &PublicKey, user: &PublicKey) -> Key {
 }
 
 pub fn project_key(name: &str) -> Key {
-    key(format!("projects/{name}"))
+    key(format!("{PROJECTS}{name}"))
 }
 
 pub fn reconciled_key() -> Key {
@@ -419,11 +425,11 @@ pub fn reconciled_key() -> Key {
 
 /// The prefix of every [`removal_key`].
 pub fn removals_key() -> Key {
-    key("removals/".into())
+    key(REMOVALS.into())
 }
 
 pub fn removal_key(project: ProjectId) -> Key {
-    key(format!("removals/{project}"))
+    key(format!("{REMOVALS}{project}"))
 }
 
 fn key(path: String) -> Key {

@@ -124,6 +124,11 @@ impl ProvenOrder {
             || is_rival && Verifier::default().order(self.order.cluster, ours, &self.order).is_ok()
     }
 
+    /// The changes of administrators, and then the order itself.
+    pub(crate) fn with_its_rotations(&self) -> Vec<Order> {
+        [&self.rotations[..], std::slice::from_ref(&self.order)].concat()
+    }
+
     /// Whether a ring under these rules can read the order's changes of administrators.
     pub fn is_readable_under(&self, ruleset: Ruleset) -> bool {
         ruleset >= Ruleset::FOURTH || !Order::are_abridged(&self.rotations)
@@ -159,6 +164,14 @@ impl Order {
     /// Whether these changes of administrators begin later than the founders' own.
     pub fn are_abridged(rotations: &[Self]) -> bool {
         rotations.first().is_some_and(|first| first.appointment.is_some())
+    }
+
+    /// Rule O5: a list for a ring that has kept a lost change has that first, and then all the changes since the founders.
+    pub fn split_off_lost(rotations: &[Self]) -> (Option<&Self>, &[Self]) {
+        match rotations {
+            [lost, first, ..] if first.appointment.is_none() => (Some(lost), &rotations[1..]),
+            _ => (None, rotations),
+        }
     }
 
     /// Rule O5: whether `rotations` lack the last of the `known` ones, and one of them that is dated later appoints none but
@@ -252,6 +265,26 @@ impl Verifier {
             Some(decision) => self.decision(proven_order, decision),
             None => Ok(command),
         }
+    }
+
+    /// Rule O5: verifies that a ring may go from the lost change to the last of `rotations`.
+    ///
+    /// ⚠ Retired keys can sign any series from the founders. But each change is signed by those whom it appoints too, so the
+    /// ring's own administrators have consented to the repetition.
+    pub fn repetition(
+        &self,
+        ring: &Committee,
+        founders: &Administrators,
+        lost: &Order,
+        rotations: &[Order],
+    ) -> Result<(), Invalid> {
+        if ring.ruleset < Ruleset::FOURTH
+            || ring.appointment != Some(lost.digest())
+            || !Order::appoint_again(rotations, std::slice::from_ref(lost))
+        {
+            return Err(OTHER_ADMINISTRATORS);
+        }
+        self.rotations(ring.cluster, founders, None, rotations).map(drop)
     }
 
     /// Verifies a series of changes of administrators, and returns the last administrators. The series must include the

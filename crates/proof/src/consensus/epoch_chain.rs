@@ -271,9 +271,10 @@ impl EpochChain {
                 EpochChange::Handover { order, .. } => order.as_ref()?,
                 EpochChange::Recovery(order) => order,
             };
-            let all = proven.rotations.iter().chain([&proven.order]);
-            let last = all.clone().position(|it| Some(it.digest()) == self.committee().appointment)?;
-            Some(all.take(last + 1).cloned().collect())
+            let all = proven.with_its_rotations();
+            let (_, all) = Order::split_off_lost(&all);
+            let last = all.iter().position(|it| Some(it.digest()) == self.committee().appointment)?;
+            Some(all[..=last].to_vec())
         };
         self.epoch_changes.iter().find_map(shown_by).unwrap_or_default()
     }

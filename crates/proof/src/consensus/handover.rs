@@ -3,7 +3,9 @@
 //! ⚠ An attacker with 2f+1 keys of a ring can certify any handover. So by themselves the members change only their
 //! voting keys. Seats, ranges, administrators, the level and the anchor concern other rings' servers too.
 
-use crate::{Command, Committee, Invalid, Member, MemberChange, NextMember, ProvenOrder, Ruleset, Verifier};
+use crate::{
+    Command, Committee, Invalid, Member, MemberChange, NextMember, Order, ProvenOrder, Ruleset, Verifier,
+};
 
 const UNORDERED_LEVEL: &str = "no order raises a handover's level";
 
@@ -46,7 +48,13 @@ impl Verifier {
             next.next_members() == current.next_members() && next.seating() == current.seating();
         let (mut appointment, mut anchor) = (current.appointment, current.anchor);
         let mut level = current.ruleset.max(Ruleset::FIRST_LEVEL);
-        if let Some(order) = order {
+        let all = order.map_or_else(Vec::new, ProvenOrder::with_its_rotations);
+        if let (Some(order), (Some(lost), rotations)) = (order, Order::split_off_lost(&all)) {
+            require(order.founding_summary.cluster() == current.cluster, "the order is of another cluster")?;
+            require(order.decision.is_none(), "no policy appoints administrators")?;
+            self.repetition(current, &order.founding_summary.administrators, lost, rotations)?;
+            appointment = Some(order.order.digest());
+        } else if let Some(order) = order {
             match self.order_for(current, order)?.into_inner() {
                 Command::ChangeMembers(change) => {
                     // A policy lets the catalog move seats, and not add enough of them to outvote the members.
@@ -59,7 +67,6 @@ impl Verifier {
                     level = *ordered;
                 }
                 _ => {
-                    let all = [&order.rotations[..], std::slice::from_ref(&order.order)].concat();
                     let founders = &order.founding_summary.administrators;
                     self.rotations(current.cluster, founders, current.appointment, &all)?;
                     appointment = Some(order.order.digest());

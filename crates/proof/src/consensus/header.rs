@@ -118,8 +118,14 @@ impl Header {
 }
 
 impl Block {
-    /// An estimate of the block's size, for bounds on memory. The decoded block takes up to twice this. The estimate
-    /// is the encoded size plus an allowance for each label of metadata, which may take ten bytes on the wire and a
+    /// About the memory that the decoded block takes. A small save takes four times its encoding, mostly for the tree
+    /// that holds its labels. The block's own overhead counts as four entries.
+    pub fn memory_bytes(&self) -> usize {
+        const ENTRY_BYTES: usize = 1024;
+        self.held_bytes() + ENTRY_BYTES * (4 + self.batch.entries.len())
+    }
+
+    /// The encoded size plus an allowance for each label of metadata, which may take ten bytes on the wire and a
     /// hundred in memory.
     pub fn held_bytes(&self) -> usize {
         const LABEL_BYTES: usize = 48;

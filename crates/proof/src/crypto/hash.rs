@@ -1,6 +1,6 @@
 //! BLAKE3 hashes. A structure is hashed under a domain that names its kind, so kinds never collide.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -8,7 +8,7 @@ use crate::Work;
 
 const SMALL_BYTES: usize = 512;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Hash(pub [u8; 32]);
 
 impl Hash {
@@ -39,6 +39,22 @@ impl Hash {
 /// A value's canonical bytes.
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+/// The order of the bytes. The first eight nearly always decide, which spares the call to `memcmp`.
+impl Ord for Hash {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let start = |hash: &Self| hash.0.first_chunk().copied().map(u64::from_be_bytes);
+        start(self).cmp(&start(other)).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for Hash {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl fmt::Display for Hash {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::PATH_BYTES;
-use crate::{Invalid, PublicKey, Right, Time};
+use crate::{Height, Invalid, PublicKey, Right, Time};
 
 /// The most grants that one user or group has in a project.
 pub const MOST_GRANTS: usize = 16;
@@ -37,7 +37,17 @@ pub struct Grant {
     /// The owner who gave it, and when. For a link that is the device which signed.
     pub by: PublicKey,
     pub at: Time,
+    pub start: Start,
     pub link: Option<Link>,
+}
+
+/// Where in its own history a ring took a grant. ⚠ Times would not do: they may fall back, and each ring has its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Start {
+    /// Of the block that took it.
+    pub height: Height,
+    /// The serial number of the map's root before that block.
+    pub serial: u64,
 }
 
 /// Rule W29: marks a grant whose key strangers share. So no file is the key's own, and it is shown nothing that was
@@ -122,7 +132,8 @@ mod tests {
 
     fn to_read(folder: &str) -> Grant {
         let by = PublicKey([1; 32]);
-        Grant { folder: folder.into(), right: Right::Read, until: None, by, at: Time(0), link: None }
+        let start = Start::default();
+        Grant { folder: folder.into(), right: Right::Read, until: None, by, at: Time(0), start, link: None }
     }
 
     #[test]

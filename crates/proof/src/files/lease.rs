@@ -38,7 +38,7 @@ pub enum Want {
 /// The request's key is the file, or picks one of the rings that hold part of the folder.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LeaseChange {
-    /// A folder's ends in a slash.
+    /// See [`is_folder`].
     pub path: String,
     pub kind: LeaseKind,
     pub holder: Holder,
@@ -62,18 +62,23 @@ pub struct Lease {
 pub enum Rival {
     #[error("a program in a mount has locked a file there; try again once it has ended")]
     File,
-    #[error("a mount is renaming a folder there; try again")]
+    #[error("someone is moving a folder there; try again")]
     Folder,
+}
+
+/// A folder's path ends in a slash, and that of a project's top is empty.
+pub fn is_folder(path: &str) -> bool {
+    path.is_empty() || path.ends_with('/')
 }
 
 impl LeaseChange {
     pub(crate) fn check_shape(&self, path_of_request: &str) -> Result<(), Invalid> {
-        let is_sound = if self.path.ends_with('/') {
+        let is_sound = if is_folder(&self.path) {
             self.kind == LeaseKind::Exclusive && path_of_request.starts_with(&self.path)
         } else {
             self.path == path_of_request
         };
-        if !is_sound || !(1..=PATH_BYTES).contains(&self.path.len()) {
+        if !is_sound || self.path.len() > PATH_BYTES {
             return Err(Invalid::Malformed("a lease is of the request's file, or of a folder above that"));
         }
         Ok(())

@@ -55,7 +55,7 @@ pub struct ProjectChange {
     pub time: Time,
     /// The [`crate::SignedRequest`] that asked for it. It is kept encoded, since a request may hold a change, and
     /// decoding must not nest without bound. It is empty if the entry only begins a recount (rule W15), or it is
-    /// [`Self::DOUBTS_MEMBERS`]. If a device signed it, the first ring's watermark in the catalog's log follows it.
+    /// [`Self::DOUBTS_MEMBERS`] or a [`Self::lowering`]. If a device signed it, the first ring's watermark in the catalog's log follows it.
     pub request: Blob,
     /// A digest of the first ring's rights, settings and cap after the change.
     pub result: Hash,
@@ -79,9 +79,22 @@ pub struct Watermarks {
     pub lost_removal: Option<Membership>,
 }
 
+/// No request begins so, since it would have to be the id of its cluster.
+const LOWERS: [u8; 32] = [1; 32];
+
 impl ProjectChange {
     /// In place of a request: the first ring may have lost changes, so the project is unconfirmed (rule W24).
     pub const DOUBTS_MEMBERS: &[u8] = &[0];
+
+    /// In place of a request: these recovery keys of earlier rules lose an owner's right (rule W25).
+    pub fn lowering(keys: &[PublicKey]) -> Blob {
+        crate::encode(&(LOWERS, keys)).into()
+    }
+
+    /// The keys in a [`Self::lowering`].
+    pub fn lowered(&self) -> Option<Vec<PublicKey>> {
+        borsh::from_slice(self.request.strip_prefix(&LOWERS)?).ok()
+    }
 
     /// The request, and how far a ring must have read the catalog's log to know whose its author is.
     pub fn signed(&self) -> Option<(SignedRequest, u64)> {

@@ -31,7 +31,7 @@ pub enum Guard {
     Path(String, Condition),
     /// No live file's path starts with this.
     NothingBelow(String),
-    /// The update's holder has an exclusive lease of this file, and no rival has passed it (rule X12).
+    /// The update's holder has an exclusive lease of this file or folder, and no rival has passed it (rule X12).
     Leased(String),
     /// The holder of this move could take an exclusive lease of this file or folder.
     Unleased(String),

@@ -151,6 +151,17 @@ pub enum Query {
     GrantsOf(Key, PublicKey),
     /// A page of one path's leases, an exclusive one first (rule X12).
     Leases(Key),
+    /// `Latest`, as this link's key is shown it. A server answers that key's `Latest` so (rule W29).
+    LatestForLink(Key, PublicKey),
+    /// `List` or `ListAt` of live files, as this link's key is shown it (rule W29).
+    ListForLink {
+        prefix: Key,
+        from: String,
+        delimiter: Option<String>,
+        limit: u32,
+        moment: Option<state::Moment>,
+        link: PublicKey,
+    },
 }
 
 /// The result of a [`Query`].
@@ -197,7 +208,7 @@ pub enum Found {
     Account(Box<Account>),
     Timeline(state::Timeline),
     /// A result of `ListAt`: a file's version of that moment is no longer kept, and files have been moved since. The
-    /// page could show half of a move.
+    /// page could show half of a move. Or of `ListForLink`: no page that fits could end at a name which the link may see.
     Torn,
     /// `None` for someone who is no member, or if the project has been erased.
     Standing(Option<Standing>),
@@ -279,6 +290,7 @@ impl Query {
             | Self::Keyring { key, .. }
             | Self::Grants { key, .. }
             | Self::GrantsOf(key, _)
+            | Self::LatestForLink(key, _)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::IsConfirmed(key)
@@ -287,6 +299,7 @@ impl Query {
             | Self::Parts { key, .. } => Some(key.clone()),
             Self::List { prefix, from, .. }
             | Self::ListAt { prefix, from, .. }
+            | Self::ListForLink { prefix, from, .. }
             | Self::ListEarlier { prefix, from, .. }
             | Self::Uploads { prefix, from: (from, _) } => {
                 Some(Key::new(prefix.project, from.max(&prefix.path)))
@@ -320,12 +333,14 @@ impl Query {
             | Self::Keyring { key, .. }
             | Self::Grants { key, .. }
             | Self::GrantsOf(key, _)
+            | Self::LatestForLink(key, _)
             | Self::Members { key, .. } => Some(key.project),
             Self::History { key, .. } | Self::List { prefix: key, .. } | Self::ListAt { prefix: key, .. } => {
                 Some(key.project)
             }
             Self::Parts { key, .. }
             | Self::Uploads { prefix: key, .. }
+            | Self::ListForLink { prefix: key, .. }
             | Self::ListEarlier { prefix: key, .. } => Some(key.project),
             Self::Right(project, _)
             | Self::IsSuspended(project, _)
@@ -364,6 +379,19 @@ impl Query {
         }
     }
 
+    /// Rule W29: what a server runs in its place for a link. For any other key the two have the same result.
+    pub fn for_link(&self, link: PublicKey) -> Option<Self> {
+        let moment = if let Self::ListAt { moment, .. } = self { Some(*moment) } else { None };
+        match self.clone() {
+            Self::Latest(key) => Some(Self::LatestForLink(key, link)),
+            Self::List { prefix, from, delimiter, deleted: false, limit }
+            | Self::ListAt { prefix, from, delimiter, deleted: false, limit, .. } => {
+                Some(Self::ListForLink { prefix, from, delimiter, limit, moment, link })
+            }
+            _ => None,
+        }
+    }
+
     /// Whether it asks for one version of one file. Only the proof of such a query may leave out nodes.
     pub fn is_of_one_version(&self) -> bool {
         matches!(self, Self::Latest(_) | Self::Version(..))
@@ -388,6 +416,7 @@ impl Query {
             | Self::Keyring { key, .. }
             | Self::Grants { key, .. }
             | Self::GrantsOf(key, _)
+            | Self::LatestForLink(key, _)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::IsConfirmed(key)
@@ -396,6 +425,7 @@ impl Query {
             | Self::Parts { key, .. } => range.contains(key),
             Self::List { prefix, from, .. }
             | Self::ListAt { prefix, from, .. }
+            | Self::ListForLink { prefix, from, .. }
             | Self::ListEarlier { prefix, from, .. }
             | Self::Uploads { prefix, from: (from, _) } => {
                 range.contains(&Key::new(prefix.project, from.max(&prefix.path)))

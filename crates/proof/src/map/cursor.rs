@@ -107,6 +107,10 @@ impl Cursor {
         Self { root, path: Vec::with_capacity(8), passed: [0; 2] }
     }
 
+    pub(crate) fn exists(&self) -> bool {
+        self.root.is_some()
+    }
+
     /// The item with exactly this key.
     pub(crate) fn find(
         &mut self,

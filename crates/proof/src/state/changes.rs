@@ -50,6 +50,7 @@ impl Changes {
         if let Some(previous) = previous {
             self.set_old_version(key, previous)?;
         }
+        self.copy_if_open(key, version)?;
         self.map.insert(&section(key.project, Part::Files), key.path.as_bytes(), version)
     }
 

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::schema::{self, CHORES};
-use super::{Changes, LeaseWalk, Reached};
+use super::{Changes, KeyringWalk, LeaseWalk, Reached};
 use crate::map::MissingNode;
 use crate::{ProjectId, Time};
 
@@ -25,6 +25,8 @@ pub enum ChoreKind {
     MoveOldDeletes(String),
     /// Drops the leases that can no longer be renewed, in the rest of this walk.
     DropOldLeases(LeaseWalk),
+    /// Takes an owner's right from earlier rules' recovery keys, in the rest of this walk, and then in each later project.
+    LowerRecoveryKeys(KeyringWalk),
 }
 
 impl Chore {
@@ -35,6 +37,7 @@ impl Chore {
             ChoreKind::EndIdlePublications => 1,
             ChoreKind::MoveOldDeletes(_) => 2,
             ChoreKind::DropOldLeases(_) => 3,
+            ChoreKind::LowerRecoveryKeys(_) => 4,
         });
         key
     }

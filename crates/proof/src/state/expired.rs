@@ -2,10 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::schema::{Part, path_in_history, project_of, section};
-use super::{Changes, State};
+use super::schema::{MOVED, Part, path_in_history, project_of, section};
+use super::{Changes, Note, State};
+use crate::content::Content;
 use crate::map::MissingNode;
-use crate::{Key, KeyRange, Version, VersionNumber};
+use crate::{Key, KeyRange, Time, Version, VersionNumber};
 
 /// Which of a file's versions were erased. It has one size, so all that are 64 or more below the newest count as erased.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -53,6 +54,35 @@ impl State {
     /// Whether a version that is no longer kept was erased, alone or with its project. Before ruleset 3 only the latter shows.
     pub fn is_erased(&self, key: &Key, number: VersionNumber) -> Result<bool, MissingNode> {
         Ok(self.latest(key)?.is_none() || self.change().erasures(key)?.has(number.count()))
+    }
+
+    /// Whether what was saved at this time is gone from its file, and may have been erased: there, under a name to which it was
+    /// moved, or with its project. A staged change and a part of an upload have no number.
+    ///
+    /// It reads no file of a project in which nothing was ever erased.
+    pub fn may_have_erased(
+        &self,
+        key: &Key,
+        number: Option<VersionNumber>,
+        content: Content,
+        saved: Time,
+    ) -> Result<bool, MissingNode> {
+        let (changes, map) = (self.change(), &mut self.0.reader());
+        if changes.note(Note::Owners(key.project))? == Some(0_u64) {
+            return Ok(self.latest(key)?.is_none());
+        }
+        if map.section(&section(key.project, Part::Erasures))?.seek(map, &[])?.is_none() {
+            return Ok(false);
+        }
+        let erasures = changes.erasures(key)?;
+        let moved: Option<Time> = map.get(&section(key.project, Part::Ledger), MOVED)?;
+        let is_noted = number.map_or(erasures.newest > 0, |number| erasures.has(number.count()));
+        if !is_noted && moved < Some(saved) || self.latest(key)?.is_some_and(|it| it.content == Some(content))
+        {
+            return Ok(false);
+        }
+        let Some(number) = number else { return Ok(true) };
+        Ok(changes.old_version(key, number)?.is_none() && changes.pinned_version(key, number)?.is_none())
     }
 
     /// Visits this state's versions in the range that have content, and have expired in a later state, as far as both can

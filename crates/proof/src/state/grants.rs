@@ -101,6 +101,13 @@ impl Changes {
         self.map.insert(&name, &who.0, &Held { grants, end })
     }
 
+    /// The serial number of the map's root before this batch.
+    pub fn serial_before(&self) -> Lookup<u64> {
+        let mut reader = self.before().0.reader();
+        reader.section(GRANT_ENDS)?;
+        Ok(reader.serial())
+    }
+
     /// Their entries in the queue go when they are due.
     pub fn clear_grants(&mut self, project: ProjectId) -> Lookup<()> {
         self.map.remove_before(&section(project, Part::Grants), PAST_ALL)

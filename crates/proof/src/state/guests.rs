@@ -2,12 +2,12 @@
 
 use super::kept::Kept;
 use super::schema::{self, Part, section};
-use super::{State, grants, lookup};
+use super::{State, grants, lookup, rights};
 use crate::content::Content;
-use crate::grant::{Grant, room_of};
-use crate::map::MissingNode;
+use crate::grant::{Grant, OWN_FOR, Start, room_of};
+use crate::map::{Fetch, MissingNode, Reader};
 use crate::snapshot::At;
-use crate::{Found, Hash, Key, ProjectId, PublicKey, Query, Time, Version};
+use crate::{Found, Hash, Key, ProjectId, PublicKey, Query, Right, Time, Version};
 
 type Lookup<T> = Result<T, MissingNode>;
 
@@ -20,7 +20,42 @@ pub struct Guest {
     grants: Vec<Grant>,
 }
 
+/// How much of a file's past is shown. More is less in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Since {
+    Ever,
+    Link(Start),
+}
+
+impl Since {
+    /// Whether the version was made in that time. If not, whatever it replaced was gone by then.
+    pub(super) fn has(self, version: &Version) -> bool {
+        match self {
+            Self::Ever => true,
+            Self::Link(start) => version.born > start.height,
+        }
+    }
+
+    /// Whether a name with this latest version was deleted before that time.
+    pub(super) fn hides(self, latest: &Version) -> bool {
+        latest.content.is_none() && !self.has(latest)
+    }
+
+    /// No node of the map with this serial number, or less, was written in that time.
+    pub(super) fn serial(self) -> u64 {
+        match self {
+            Self::Ever => 0,
+            Self::Link(start) => start.serial,
+        }
+    }
+}
+
 impl State {
+    /// Whether this key has a right in the project, but not to read all of it, even if she may use none now.
+    pub fn is_guest(&self, project: ProjectId, key: &PublicKey) -> Lookup<bool> {
+        Ok(rights::right_while_open(&mut self.0.reader(), project, key)?.is_some_and(Right::is_a_guests))
+    }
+
     /// `None` for a key that has no grant which it may use now.
     pub fn guest(&self, project: ProjectId, key: PublicKey) -> Lookup<Option<Guest>> {
         let grants = grants::usable_by(&mut self.0.reader(), project, &key)?;
@@ -39,45 +74,54 @@ impl Guest {
         room_of(&self.grants)
     }
 
-    /// Whether she may be told that this query has this result.
-    pub fn may_learn(&self, state: &State, query: &Query, found: &Found) -> Lookup<bool> {
+    /// The query that is run in place of hers.
+    pub fn query_for(&self, asked: &Query) -> Query {
+        let is_link = self.grants.iter().any(|grant| grant.link.is_some());
+        asked.for_link(self.key).filter(|_| is_link).unwrap_or_else(|| asked.clone())
+    }
+
+    /// Whether she may be told this result of [`Self::query_for`] her query, under a header with this time.
+    pub fn may_learn(&self, state: &State, now: Time, query: &Query, found: &Found) -> Lookup<bool> {
         Ok(match query {
             Query::Ledger(_) | Query::Timeline(_) => true,
             Query::Account(_) => self.may_save(),
             Query::GrantsOf(_, whose) => *whose == self.key,
             Query::Latest(key) | Query::Leases(key) if self.since(&key.path).is_some() => true,
             Query::History { key, .. } | Query::Earlier(key, At::Time(_))
-                if self.since(&key.path) == Some(Time(0)) =>
+                if self.since(&key.path) == Some(Since::Ever) =>
             {
                 true
             }
+            Query::History { key, before: None, limit: 1 } if self.has_just_added(key, found, now) => true,
             // A path is resolved from the top, since any of its folders could be a link.
-            Query::Latest(key)
-            | Query::History { key, before: None, .. }
-            | Query::Earlier(key, At::Time(_)) => {
+            Query::Latest(key) | Query::History { key, before: None, .. } => {
                 is_nothing(found) && self.readable().any(|grant| grant.is_below(&key.path))
             }
+            Query::Earlier(key, At::Time(_)) => {
+                is_nothing(found)
+                    && self.readable().any(|grant| grant.link.is_none() && grant.is_below(&key.path))
+            }
             Query::Version(key, _) => match (self.since(&key.path), found) {
-                (Some(since), Found::Version(Some(version))) if version.time < since => {
-                    state.latest(key)?.as_ref() == Some(version)
+                (Some(since), Found::Version(Some(version))) => {
+                    since.has(version)
+                        || version.content.is_some() && state.latest(key)?.as_ref() == Some(version)
                 }
-                (since, _) => since.is_some(),
+                // A link must not tell a version that never was from one that it may not see.
+                (since, _) => since == Some(Since::Ever),
             },
             Query::List { prefix, deleted: false, .. } => {
                 let is_her_files = |grant: &Grant| prefix.path.strip_suffix('/') == Some(&grant.folder);
                 self.since_below(prefix).is_some() || is_nothing(found) && self.readable().any(is_her_files)
             }
-            Query::ListAt { prefix, deleted: false, moment, .. } => {
-                self.since_below(prefix).is_some_and(|since| since <= moment.time)
-            }
+            Query::ListAt { prefix, deleted: false, .. } => self.since_below(prefix).is_some(),
             Query::List { prefix, .. }
             | Query::ListAt { prefix, .. }
             | Query::ListEarlier { prefix, at: At::Time(_), .. }
-            | Query::Uploads { prefix, .. } => self.since_below(prefix) == Some(Time(0)),
-            Query::Feed(feed) => self.since_below(&feed.prefix) == Some(Time(0)),
+            | Query::Uploads { prefix, .. } => self.since_below(prefix) == Some(Since::Ever),
+            Query::Feed(feed) => self.since_below(&feed.prefix) == Some(Since::Ever),
             Query::Parts { key, .. } => match found {
                 Found::Parts(Some(page)) if page.upload.author != self.key => {
-                    self.since(&key.path) == Some(Time(0))
+                    self.since(&key.path) == Some(Since::Ever)
                 }
                 _ => self.grants.iter().any(|grant| grant.covers(&key.path)),
             },
@@ -97,10 +141,13 @@ impl Guest {
                 if let Some(content) = if_wanted(&version) {
                     return Ok(Some(content));
                 }
-                if version.time < since {
+                if !since.has(&version) {
                     break;
                 }
-                next = kept.up_to(map, &key.path, version.number.count() - 1)?;
+                // Beyond a gap, an old version may have been replaced before the link by one that is no longer kept.
+                let previous = version.number.count() - 1;
+                next = kept.up_to(map, &key.path, previous)?;
+                next = next.filter(|older| since.has(older) || older.number.count() == previous);
             }
         }
         let prefix = schema::history_prefix(&key.path);
@@ -117,23 +164,54 @@ impl Guest {
         Ok(None)
     }
 
+    /// Whether the result is one version that she may still replace. By it she learns which of her requests applied.
+    fn has_just_added(&self, key: &Key, found: &Found, now: Time) -> bool {
+        let Found::History(versions, _) = found else { return false };
+        let is_hers = |version: &Version| version.author == self.key && now.since(version.time) < OWN_FOR;
+        matches!(&versions[..], [version] if is_hers(version))
+            && self.grants.iter().any(|it| it.lets_save() && it.link.is_none() && it.covers(&key.path))
+    }
+
     fn readable(&self) -> impl Iterator<Item = &Grant> {
         self.grants.iter().filter(|grant| grant.lets_read())
     }
 
     /// From when on she may see this file's past. `None` if she may not read it.
-    fn since(&self, path: &str) -> Option<Time> {
+    fn since(&self, path: &str) -> Option<Since> {
         self.readable().filter(|grant| grant.covers(path)).map(shown_since).min()
     }
 
     /// As [`Self::since`], for all the paths that begin so.
-    fn since_below(&self, prefix: &Key) -> Option<Time> {
+    fn since_below(&self, prefix: &Key) -> Option<Since> {
         self.readable().filter(|grant| grant.covers_all_of(&prefix.path)).map(shown_since).min()
     }
 }
 
-fn shown_since(grant: &Grant) -> Time {
-    if grant.link.is_some() { grant.at } else { Time(0) }
+/// Rule W29: as the latest version, but a name that was deleted before this link was made has none.
+pub(super) fn latest_for_link(
+    map: &mut Reader<impl Fetch>,
+    key: &Key,
+    link: PublicKey,
+) -> Lookup<Option<Version>> {
+    let concerns = |grant: &Grant| grant.covers(&key.path) || grant.is_below(&key.path);
+    let since = since_for_link(map, key.project, link, concerns)?;
+    Ok(lookup::latest(map, key)?.filter(|latest| !since.hides(latest)))
+}
+
+/// What this key is shown by those of her grants that concern a lookup. Nothing is hidden unless all of them are links.
+pub(super) fn since_for_link(
+    map: &mut Reader<impl Fetch>,
+    project: ProjectId,
+    link: PublicKey,
+    concerns: impl Fn(&Grant) -> bool,
+) -> Lookup<Since> {
+    let guest = Guest { key: link, grants: grants::usable_by(map, project, &link)? };
+    let since = guest.readable().filter(|grant| concerns(grant)).map(shown_since).min();
+    Ok(since.unwrap_or(Since::Ever))
+}
+
+fn shown_since(grant: &Grant) -> Since {
+    if grant.link.is_some() { Since::Link(grant.start) } else { Since::Ever }
 }
 
 /// Whether the result shows no live file.

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use super::Changes;
-use super::schema::{self, Part, section};
+use super::schema::{Part, section};
 use crate::map::{Cursor, Fetch, MissingNode, Reader};
 use crate::{Key, ProjectId, Version};
 
@@ -61,9 +61,7 @@ impl Changes {
             }
             item = files.next(&mut reader)?;
         }
-        let Some(least) = from.project.0.checked_add(1) else { return Ok(None) };
-        let next = reader.section_from(&section(ProjectId(least), Part::Rights))?;
-        Ok(next.and_then(|(name, _)| schema::project_of(&name)).map(|project| Key::new(project, "")))
+        Ok(self.project_after(from.project)?.map(|project| Key::new(project, "")))
     }
 
     fn move_to_deleted(&mut self, key: &Key, version: &Version) -> Lookup<()> {
@@ -131,7 +129,10 @@ impl<'a> Walk<'a> {
                 Wanted::All => None,
                 Wanted::Since(serial) => Some(serial),
             };
-            let cursor = map.section(&section(paths.prefix.project, part))?;
+            let cursor = match (part, since) {
+                (Part::Files, None) => super::open_records::files_to_list(map, paths.prefix)?,
+                _ => map.section(&section(paths.prefix.project, part))?,
+            };
             sections.push(SectionWalk {
                 cursor,
                 since,

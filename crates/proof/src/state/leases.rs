@@ -12,6 +12,8 @@ type Lookup<T> = Result<T, MissingNode>;
 
 /// The key of the count, which is before every lease's.
 const COUNT: &[u8] = &[0];
+/// No lease's key is before this.
+const FIRST: &[u8] = &[0, 0];
 
 /// A walk through some of a project's leases, from the last to the first.
 #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -29,14 +31,14 @@ impl LeaseWalk {
         }
         let mut past = prefix.clone();
         *past.last_mut().expect("the path has an end") += 1;
-        Self { first: prefix, past }
+        Self { first: prefix.max(FIRST.into()), past }
     }
 
     /// Those whose paths start with this.
     pub fn below(folder: &str) -> Self {
         let mut prefix = schema::history_prefix(folder);
         prefix.pop();
-        Self { past: [&prefix[..], &[u8::MAX]].concat(), first: prefix.max(vec![1]) }
+        Self { past: [&prefix[..], &[u8::MAX]].concat(), first: prefix.max(FIRST.into()) }
     }
 }
 
@@ -98,7 +100,7 @@ pub(super) fn page(map: &mut Reader<impl Fetch>, key: &Key) -> Lookup<Found> {
     let prefix = schema::history_prefix(&key.path);
     let mut leases = Vec::new();
     let mut cursor = map.section(&section(key.project, Part::Leases))?;
-    let mut item = cursor.seek(map, prefix.as_slice().max(&[1]))?;
+    let mut item = cursor.seek(map, prefix.as_slice().max(FIRST))?;
     while let Some(entry) = item.filter(|item| item.key().starts_with(&prefix))
         && !is_full(map, leases.len(), PAGE_ITEMS)
     {

@@ -1,12 +1,13 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
 use super::earlier::{EarlierState, NotKept};
+use super::guests::{self, Since};
 use super::kept::Kept;
 use super::latest::{Paths, Walk, Wanted};
 use super::reading::is_full;
 use super::schema::{self, OUTCOMES, Part, RING, section};
 use super::{Moment, Note, Timeline, closure, keyring, long_values, propagation, rights, snapshots, uploads};
-use crate::limits::PAGE_ITEMS;
+use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::snapshot::At;
 use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey};
@@ -17,6 +18,7 @@ type Lookup<T> = Result<T, MissingNode>;
 pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Query) -> Lookup<Found> {
     match query {
         Query::Latest(key) => latest(map, key).map(Found::Version),
+        Query::LatestForLink(key, link) => guests::latest_for_link(map, key, *link).map(Found::Version),
         Query::Version(key, number) => version(map, key, *number),
         Query::History { key, before, limit } => history(map, key, *before, *limit),
         Query::List { prefix, from, delimiter, deleted, limit }
@@ -33,9 +35,15 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
                 earlier = Some(state);
             }
             let moment = if let Query::ListAt { moment, .. } = query { Some(*moment) } else { None };
-            let end = (range.end.project == prefix.project).then_some(range.end.path.as_str());
-            let delimiter = delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
-            Listing { prefix, delimiter, deleted: *deleted, end, moment, earlier }.page(map, from, *limit)
+            let listing = Listing::of_the_present(range, prefix, delimiter.as_deref());
+            Listing { deleted: *deleted, moment, earlier, ..listing }.page(map, from, *limit)
+        }
+        Query::ListForLink { prefix, from, delimiter, limit, moment, link } => {
+            let since = guests::since_for_link(map, prefix.project, *link, |grant| {
+                grant.covers_all_of(&prefix.path)
+            })?;
+            let listing = Listing::of_the_present(range, prefix, delimiter.as_deref());
+            Listing { moment: *moment, since, ..listing }.page(map, from, *limit)
         }
         Query::Earlier(key, at) => earlier_version(map, key, at),
         Query::Snapshots { key, from, limit } => snapshots::page(map, key.project, from, *limit),
@@ -86,6 +94,9 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
 }
 
 pub(super) fn latest(map: &mut Reader<impl Fetch>, key: &Key) -> Lookup<Option<Version>> {
+    if let Some(copy) = super::open_records::section_of(map, key)? {
+        return map.get(&copy, key.path.as_bytes());
+    }
     super::latest::get(key.project, |section| map.get(section, key.path.as_bytes()))
 }
 
@@ -158,15 +169,18 @@ fn history(
 }
 
 /// The version that was a file's latest at `moment`, or `latest` if that one is no longer kept. The search halves
-/// the counts, so a long history cannot make the proof large.
+/// the counts, so a long history cannot make the proof large. For a link it goes no further back than to its start.
 fn version_at(
     map: &mut Reader<impl Fetch>,
     key: &Key,
     latest: Version,
     moment: Moment,
+    since: Since,
 ) -> Lookup<Option<Version>> {
     let timeline: Timeline = long_values::get(map, RING, &encode(&Note::Timeline))?.unwrap_or_default();
-    let is_newer = |version: &Version| moment.precedes(version) && timeline.is_present(version.time);
+    let is_newer = |version: &Version| {
+        since.has(version) && moment.precedes(version) && timeline.is_present(version.time)
+    };
     if !is_newer(&latest) {
         return Ok(Some(latest));
     }
@@ -200,15 +214,31 @@ struct Listing<'a> {
     /// If set, the files are listed as they were then.
     moment: Option<Moment>,
     earlier: Option<EarlierState>,
+    /// Rule W29: a page never ends at a name that this hides.
+    since: Since,
 }
 
-impl Listing<'_> {
+impl<'a> Listing<'a> {
+    fn of_the_present(range: &'a KeyRange, prefix: &'a Key, delimiter: Option<&'a str>) -> Self {
+        Self {
+            prefix,
+            delimiter: delimiter.filter(|delimiter| !delimiter.is_empty()),
+            deleted: false,
+            end: (range.end.project == prefix.project).then_some(range.end.path.as_str()),
+            moment: None,
+            earlier: None,
+            since: Since::Ever,
+        }
+    }
+
     fn page(mut self, map: &mut Reader<impl Fetch>, from: &str, limit: u32) -> Lookup<Found> {
         let mut items = Vec::new();
         let paths = Paths { prefix: self.prefix, from, end: self.end };
         let mut walk = Walk::new(map, paths, Wanted::All, self.deleted_names())?;
         // A file whose earlier version is not kept. Only another file can still show that its folder existed.
         let mut unknown = None::<String>;
+        // For a link: the last name that it may see, with the count of the items before it.
+        let mut last_seen = None::<(String, usize)>;
         while let Some(path) = walk.place(map)? {
             let is_full = is_full(map, items.len(), limit);
             if let Some(unknown) = unknown.take_if(|it| is_full || self.folder_of(it) != self.folder_of(path))
@@ -221,15 +251,26 @@ impl Listing<'_> {
                     Found::NotKept(unknown)
                 });
             }
-            if is_full {
+            if is_full && self.since == Since::Ever {
                 return Ok(Found::Page { items, next: Some(path.to_owned()) });
             }
-            let Some((path, latest)) = walk.take(map)? else { continue };
+            let Some((path, latest)) = walk.take(map)?.filter(|(_, latest)| !self.since.hides(latest)) else {
+                if self.since != Since::Ever && map.fetched_bytes() > PAGE_PROOF_BYTES {
+                    return Ok(page_up_to(items, last_seen.filter(|(last, _)| last.as_str() > from)));
+                }
+                continue;
+            };
+            if self.since != Since::Ever {
+                if is_full {
+                    return Ok(Found::Page { items, next: Some(path) });
+                }
+                last_seen = Some((path.clone(), items.len()));
+            }
             let (path, mut version) = (&*path, Some(latest));
             if let Some(moment) = self.moment
                 && let Some(latest) = version.take_if(|latest| moment.precedes(latest))
             {
-                version = version_at(map, &Key::new(self.prefix.project, path), latest, moment)?;
+                version = version_at(map, &Key::new(self.prefix.project, path), latest, moment, self.since)?;
                 let is_later = version.as_ref().is_some_and(|version| moment.precedes(version));
                 if is_later && has_moved_since(map, self.prefix.project, moment)? {
                     return Ok(Found::Torn);
@@ -272,7 +313,7 @@ impl Listing<'_> {
         match (self.moment, &self.earlier) {
             _ if self.prefix.project == ProjectId::CATALOG => Wanted::None,
             _ if self.deleted => Wanted::All,
-            (Some(moment), _) => Wanted::Since(moment.serial),
+            (Some(moment), _) => Wanted::Since(moment.serial.max(self.since.serial())),
             (_, Some(earlier)) => earlier.serial().map_or(Wanted::All, Wanted::Since),
             (None, None) => Wanted::None,
         }
@@ -287,6 +328,13 @@ impl Listing<'_> {
         let (start, delimiter) = (self.prefix.path.len(), self.delimiter?);
         path[start..].find(delimiter).map(|at| &path[..start + at + delimiter.len()])
     }
+}
+
+/// A link's page that has run out of room among hidden names. The next one begins again at the last name that it may see.
+fn page_up_to(mut items: Vec<Listed>, last_seen: Option<(String, usize)>) -> Found {
+    let Some((next, before)) = last_seen else { return Found::Torn };
+    items.truncate(before);
+    Found::Page { items, next: Some(next) }
 }
 
 /// The first path after all those that start with `folder`.

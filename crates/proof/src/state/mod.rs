@@ -2,6 +2,7 @@
 
 mod below;
 mod calls;
+mod catalog_guests;
 mod changes;
 mod chores;
 mod closure;
@@ -23,6 +24,8 @@ mod leases;
 mod long_values;
 mod lookup;
 mod moment;
+mod old_recovery_keys;
+mod open_records;
 mod overlaps;
 mod own_projects;
 mod propagation;
@@ -55,6 +58,7 @@ pub use feed::{FeedPage, FeedQuery, Position};
 pub use guests::{Guest, SEARCHED_VERSIONS};
 pub use leases::LeaseWalk;
 pub use moment::Moment;
+pub use old_recovery_keys::KeyringWalk;
 pub use own_projects::OwnProjects;
 pub use publications::StagedChange;
 pub use schema::Note;
@@ -151,12 +155,15 @@ impl State {
             return Ok(self.right(project, user)? >= Some(Right::Write)
                 || self.guest(project, *user)?.is_some_and(|guest| guest.may_save()));
         }
-        let record = |key: &Key| Ok(self.latest(key)?.and_then(|it| Record::from_metadata(&it.metadata)));
-        Ok(person_acting(*user, record)?.is_some())
+        Ok(person_acting(*user, |key| self.record(key))?.is_some())
+    }
+
+    fn record(&self, key: &Key) -> Result<Option<Record>, MissingNode> {
+        Ok(self.latest(key)?.and_then(|it| Record::from_metadata(&it.metadata)))
     }
 
     /// The user's right in the project. `None` if the user may not read or is revoked, if the right is suspended
-    /// (rule W24), or if there is no such project. Anyone may read the catalog.
+    /// (rule W24), or if there is no such project. For the catalog, see [`Self::may_read_catalog`].
     pub fn right(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
         self.1
             .rights

@@ -10,6 +10,8 @@
 //! | a project's rights | nothing | `Closure`, if it has ever been closed |
 //! | a project's files | path | the latest `Version`, unless the next section has it |
 //! | a project's deleted names | path | the latest `Version`, which is a delete |
+//! | the catalog's open layout | path | a copy of the latest `Version`, for each record of the layout |
+//! | one of the catalog's open records | path | a copy of the latest `Version` of one project's record, or of its removal |
 //! | a project's overlaps | path, count | `Overlap` |
 //! | a project's history | path, falling count | an earlier `Version` |
 //! | a project's history lengths | path | how many versions the file's history has, unless none |
@@ -80,6 +82,7 @@ pub(super) const TERMS: &[u8] = &[11];
 pub(super) const REGISTER: &[u8] = &[12];
 pub(super) const CHORES: &[u8] = &[13];
 pub(super) const GRANT_ENDS: &[u8] = &[14];
+const OPEN_RECORD: u8 = 128;
 
 /// Keys in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";
@@ -220,6 +223,16 @@ pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
     name[1..17].copy_from_slice(&project.0.to_be_bytes());
     name[17] = part as u8;
     name
+}
+
+/// ⚠ The name follows that of the catalog's files, so a search for it visits no node that earlier rules' proofs lack.
+pub(super) fn open_layout() -> Vec<u8> {
+    [&section(ProjectId::CATALOG, Part::Files)[..], &[0]].concat()
+}
+
+/// Proofs show the names of other sections, so the path is hashed.
+pub(super) fn open_record(path: &str) -> Vec<u8> {
+    [&[OPEN_RECORD][..], &Hash::of("keel/open-record/1", &path).0].concat()
 }
 
 /// The project, if this section is one of a project's.

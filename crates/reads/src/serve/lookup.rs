@@ -8,6 +8,7 @@ use keel_proof::map::MissingNode;
 use keel_proof::state::Mark;
 use keel_proof::{
     Answer, Blob, Certificate, Directory, Epoch, Found, Freshness, ProjectId, Proof, PublicKey, Query,
+    Ruleset,
 };
 use keel_wire::reads::{Read, Span};
 use keel_wire::reply::Reply;
@@ -48,7 +49,7 @@ pub enum LookedUp {
     },
     ForGuest {
         unsigned: Box<Unsigned>,
-        user: KnownUser,
+        user: Option<KnownUser>,
         bytes: Bytes,
     },
 }
@@ -75,15 +76,31 @@ pub fn look_up(
         return Ok(LookedUp::OwnProjects(without_a_lookup(newest, *epoch, &floor.marks)?, own));
     }
     let project = query.guarded_project(&key, directory);
+    if project == Some(ProjectId::CATALOG)
+        && is_guest_of(newest, directory, &key)?
+        && !newest.state.is_open_to_all(query)?
+    {
+        return look_up_for_catalog_guest(newest, read);
+    }
     if let Some(project) = project
         && let Some(answer) = denial(newest, *epoch, &floor.marks, project, &key)?
     {
-        if newest.state.is_suspended(project, &key)? {
+        // Its proof is a leaf of the project's rights.
+        if newest.state.is_suspended(project, &key)? && !newest.state.is_guest(project, &key)? {
             let (_, answer) = prove(newest, *epoch, &floor.marks, &Query::IsSuspended(project, key))?;
             return Ok(LookedUp::Unconfirmed(answer));
         }
         return Ok(look_up_for_guest(newest, project, read, chunk)?.unwrap_or(LookedUp::Denied(answer)));
     }
+    // Anyone may ask for her own right, but its proof would show a guest those of others.
+    if query.result_without_a_right(&key).is_some()
+        && let Some(project) = query.project()
+        && newest.state.is_guest(project, &key)?
+    {
+        return look_up_own_right(newest, project, read);
+    }
+    // An older state of the catalog may lack the copy that makes a proof fit for anyone.
+    let older = older.filter(|_| project != Some(ProjectId::CATALOG));
     let (found, proved) = if may_abridge(read, newest) {
         prove_abridged(newest, older, read)?
     } else {
@@ -115,8 +132,9 @@ fn look_up_for_guest(
 ) -> Result<Option<LookedUp>, MissingNode> {
     let Snapshot { state, certificate, .. } = snapshot;
     let Some(guest) = state.guest(project, read.delegation.user)? else { return Ok(None) };
-    let (found, proof) = state.prove(&certificate.header.range, &read.query)?;
-    if !guest.may_learn(state, &read.query, &found)? {
+    let query = guest.query_for(&read.query);
+    let (found, proof) = state.prove(&certificate.header.range, &query)?;
+    if !guest.may_learn(state, certificate.header.time, &read.query, &found)? {
         return Ok(None);
     }
     let user = KnownUser::in_project(state, project, read.delegation.user)?;
@@ -125,13 +143,53 @@ fn look_up_for_guest(
         let proved = Proved::Whole(complete(snapshot, read.epoch, &read.floor.marks, proof)?, None);
         return Ok(Some(LookedUp::Found { proved, user: Some(user), bytes: Bytes::Unasked }));
     }
-    let unsigned = Box::new(Unsigned {
+    let unsigned = unsigned(snapshot, read, query, &found, proof)?;
+    let bytes = bytes_of(project, &found, read.span, chunk);
+    Ok(Some(LookedUp::ForGuest { unsigned, user: Some(user), bytes }))
+}
+
+fn look_up_own_right(snapshot: &Snapshot, project: ProjectId, read: &Read) -> Result<LookedUp, MissingNode> {
+    let key = read.delegation.user;
+    let (found, proof) = snapshot.state.prove(&snapshot.certificate.header.range, &read.query)?;
+    if read.query.result_without_a_right(&key).is_some_and(|none| found == none) {
+        return Ok(LookedUp::Denied(without_a_lookup(snapshot, read.epoch, &read.floor.marks)?));
+    }
+    let user = KnownUser::in_project(&snapshot.state, project, key)?;
+    let unsigned = unsigned(snapshot, read, read.query.clone(), &found, proof)?;
+    Ok(LookedUp::ForGuest { unsigned, user: Some(user), bytes: Bytes::Unasked })
+}
+
+/// Rule Q13. Under earlier rules there are no links, and no proofs that are fit for a guest.
+pub fn is_guest_of(catalog: &Snapshot, directory: &Directory, key: &PublicKey) -> Result<bool, MissingNode> {
+    Ok(catalog.certificate.header.ruleset >= Ruleset::FOURTH
+        && !catalog.state.may_read_catalog(directory, key)?)
+}
+
+fn look_up_for_catalog_guest(catalog: &Snapshot, read: &Read) -> Result<LookedUp, MissingNode> {
+    if matches!(read.query, Query::Latest(_) | Query::History { .. }) {
+        let (found, proof) = catalog.state.prove(&catalog.certificate.header.range, &read.query)?;
+        if catalog.state.may_catalog_guest_learn(&read.delegation.user, &read.query, &found)? {
+            let unsigned = unsigned(catalog, read, read.query.clone(), &found, proof)?;
+            return Ok(LookedUp::ForGuest { unsigned, user: None, bytes: Bytes::Unasked });
+        }
+    }
+    Ok(LookedUp::Denied(without_a_lookup(catalog, read.epoch, &read.floor.marks)?))
+}
+
+fn unsigned(
+    snapshot: &Snapshot,
+    read: &Read,
+    query: Query,
+    found: &Found,
+    proof: Proof,
+) -> Result<Box<Unsigned>, MissingNode> {
+    let header = snapshot.certificate.header.clone();
+    Ok(Box::new(Unsigned {
         answer: without_a_lookup(snapshot, read.epoch, &read.floor.marks)?,
         committee: snapshot.epoch_chain.committee().clone(),
-        lookup: ProvenLookup { header: certificate.header.clone(), query: read.query.clone(), proof },
-        found: keel_proof::encode(&found).into(),
-    });
-    Ok(Some(LookedUp::ForGuest { unsigned, user, bytes: bytes_of(project, &found, read.span, chunk) }))
+        lookup: ProvenLookup { header, query, proof },
+        found: keel_proof::encode(found).into(),
+    }))
 }
 
 fn bytes_of(
@@ -183,7 +241,7 @@ fn may_abridge(read: &Read, newest: &Snapshot) -> bool {
 }
 
 /// Whether a read that was not denied shows that its user is enrolled or has a right. Not every read does: anyone
-/// may read the catalog, and an outcome.
+/// may list the layout, and read an outcome.
 fn is_known(snapshot: &Snapshot, read: &Read) -> Result<bool, MissingNode> {
     match read.query.project() {
         Some(ProjectId::CATALOG) => is_enrolled(snapshot, &read.delegation.user),

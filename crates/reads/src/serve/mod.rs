@@ -38,8 +38,8 @@ use cold::ColdRead;
 use content::{Contents, Delivery};
 use countersigning::{Countersigning, Signed};
 use fresh::Rounds;
-pub use lookup::is_enrolled;
 use lookup::{Bytes, LookedUp, Proved, look_up, without_a_lookup};
+pub use lookup::{is_enrolled, is_guest_of};
 pub use misses::Miss;
 use reader::Reader;
 use recent::{RecentHeaders, name_of};
@@ -365,8 +365,10 @@ impl Reads {
                 return ctx.answer(to, Reply::OwnProjects { answer, freshness, own });
             }
             LookedUp::ForGuest { unsigned, user, mut bytes } => {
-                ctx.recognise(link, user);
-                to.account = Account::User(user);
+                if let Some(user) = user {
+                    ctx.recognise(link, user);
+                    to.account = Account::User(user);
+                }
                 if let Bytes::Of(_, stored) = &mut bytes {
                     *stored = None;
                 }

@@ -85,7 +85,7 @@ fn has_no_news(ctx: &Ctx, Snapshot { certificate, state, .. }: &Snapshot, read: 
         }
         let (found, _) = state.prove(&header.range, &read.query)?;
         if let Some(guest) = guest
-            && !guest.may_learn(state, &read.query, &found)?
+            && !guest.may_learn(state, header.time, &read.query, &found)?
         {
             return Ok(false);
         }

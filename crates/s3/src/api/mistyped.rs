@@ -12,7 +12,7 @@ const SLIPS: usize = 2;
 
 /// Fails if `name` is close to that of a private project in which the user has a right.
 pub async fn check(account: &Account, name: &str) -> Result<()> {
-    for project in account.user.projects(Recency::Fresh).await? {
+    for project in account.user.visible_projects(Recency::Fresh).await? {
         if !project.id.is_private() || !is_slip(name, &project.name) {
             continue;
         }

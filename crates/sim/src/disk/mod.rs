@@ -240,7 +240,7 @@ impl SimulatedDisk {
             Write::KeepRuns(times) => contents.runs.retain(|(ring, _), run| {
                 times.get(ring).is_some_and(|times| times.contains(&run.certificate.header.time))
             }),
-            Write::HoldNodes(_) => {}
+            Write::HoldNodes(_) | Write::HurryCheckpoint => {}
             Write::Keeping(ring, kept) => {
                 contents.keeping_next.entry(*ring).or_default().push_back(kept.clone())
             }

@@ -60,7 +60,10 @@ impl Sim {
         let (state, result) = (SimTransport::default(), Rc::new(RefCell::new(None)));
         // Tags start from the time, so that a late reply to an earlier job is not taken for a reply to this job.
         state.0.borrow_mut().asked = self.now().as_micros() as u64;
-        state.0.borrow_mut().delegation = Some(self.users[self.auditor()].session.delegation());
+        // As the command does, it reads with the administrator's key that it signs with (rule Q13).
+        let (administrator, link) = (crate::shape::key("administrator", 0), self.users[self.auditor()].link);
+        let delegation = keel_proof::Delegation::new(&administrator, self.directory.cluster, &link.key);
+        state.0.borrow_mut().delegation = Some(delegation);
         let (operator, slot) =
             (Operator::new(Arc::clone(&self.directory), state.clone()), Rc::clone(&result));
         let job = Box::pin(async move { drop(slot.replace(Some(job(operator).await))) });

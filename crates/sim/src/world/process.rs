@@ -97,6 +97,7 @@ impl Process {
                 .offloading_from(shape.offload_weight)
                 .keeping_orphans(shape.orphan_bytes)
                 .keeping_blocks_for(shape.blocks_kept_for)
+                .storing_after(shape.checkpoint_updates)
                 .keeping_unstored(shape.unstored_updates);
             machines.push((Part::Consensus, Box::new(consensus)));
             let chunk_server =

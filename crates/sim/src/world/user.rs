@@ -36,6 +36,7 @@ pub struct User {
     pub sends_at_once: bool,
     bursts: BTreeMap<CallId, Burst>,
     pub(super) session: Session,
+    guests: BTreeMap<u32, Session>,
     /// The session that reads the cluster's layout. Those reads are not part of the user's history.
     anonymous: Session,
     layout_read: Option<Tag>,
@@ -88,11 +89,18 @@ impl User {
             next_poll: None,
             sends_at_once: false,
             bursts: BTreeMap::new(),
+            guests: BTreeMap::new(),
             session: Session::new(key("user", number), directory.cluster, &link.key),
             anonymous: Session::new(key("link", number), directory.cluster, &link.key),
             layout_read: None,
             under_way: BTreeMap::new(),
         }
+    }
+
+    /// Another user's session on this client's connections.
+    pub fn session_for(&mut self, number: u32, cluster: keel_proof::ClusterId) -> Session {
+        let new = || Session::new(key("user", number), cluster, &self.link.key);
+        self.guests.entry(number).or_insert_with(new).clone()
     }
 
     /// Signs the request of a new update. `None` for any other operation.

@@ -5,13 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keel_machine::RareEvent;
-use keel_proof::{Blob, Condition, Hash, Op, ServerId, Setting, VersionNumber};
+use keel_proof::content::split;
+use keel_proof::{Blob, Condition, Hash, Move, Op, ServerId, Setting, VersionNumber};
 use keel_sim::{Ask, Detail, Node, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::chunks::{ToChunks, Transfer};
 use keel_wire::consensus::{ToConsensus, ToMember};
 
-use crate::{LARGE, RING, audit, between_members, keep_saving, save, saved, secs, servers};
+use crate::{LARGE, RING, audit, begin_save, between_members, keep_saving, save, saved, secs, servers};
 
 const AWAY: ServerId = ServerId(3);
 
@@ -106,6 +107,39 @@ fn the_blocks_stay_for_a_copy_that_takes_longer_than_they_are_kept() {
     audit(&mut sim, latest);
 }
 
+/// Rule X5. What it has replayed and not stored is in memory, and so is what it has fetched and not replayed.
+#[test]
+fn a_replay_waits_for_its_checkpoints_and_fetches_no_block_twice() {
+    let shape = Shape { blocks_kept_for: secs(3600), secondaries: Vec::new(), ..Shape::tolerating(1) };
+    let mut sim =
+        Sim::new(1, Shape { checkpoint_updates: 20, orphan_bytes: 1 << 20, ..shape }, Detail::Faults);
+    save(&mut sim, 0, 100);
+    sim.run_for(secs(12));
+    sim.kill(AWAY);
+    let left = sim.final_position(AWAY, RING).height.0;
+    for _ in 0..600 {
+        (0..5).for_each(|_| _ = begin_save(&mut sim, 1, 100));
+        sim.run_for(Duration::from_millis(100));
+    }
+    let missed = sim.final_position(ServerId(0), RING).height.0 - left;
+    let sent = Rc::new(RefCell::new(0));
+    let counter = Rc::clone(&sent);
+    sim.lose(move |_, _, message| {
+        if let Some(ToMember::Range { full_blocks, .. }) = between_members(message) {
+            *counter.borrow_mut() += full_blocks.iter().map(|it| it.block.batch.entries.len()).sum::<usize>();
+        }
+        false
+    });
+    sim.start(AWAY);
+    sim.stall_checkpoints(AWAY, secs(40));
+    sim.run_for(secs(39));
+    assert!(sim.final_position(AWAY, RING).height.0 < left + missed / 2, "the replay outran its checkpoint");
+    sim.end_stall(AWAY);
+    save_until_it_votes(&mut sim);
+    assert!(*sent.borrow() < 3100, "{} entries were sent for 3000 saves", sent.borrow());
+    assert_eq!((count(&sim, RareEvent::CopiedState), sim.check()), (0, Ok(())));
+}
+
 /// The member then signs for a save, and must find it again in its own log, behind the blocks without content.
 #[test]
 fn a_replay_goes_on_past_content_that_has_expired_and_so_does_a_restart() {
@@ -141,21 +175,60 @@ fn a_replay_goes_on_past_content_that_has_expired_and_so_does_a_restart() {
 
 #[test]
 fn a_replay_brings_no_erased_bytes_though_the_peers_have_yet_to_collect_them() {
-    returns_after_an_erasure(secs(80));
+    returns_after_an_erasure(Sim::kill, "secret", 6, secs(80));
 }
 
-// Known issue CU2: a block of the last 30 s goes whole.
 #[test]
-#[should_panic(expected = "was sent the erased bytes")]
 fn a_member_that_returns_just_after_an_erasure_is_sent_no_erased_bytes() {
-    returns_after_an_erasure(secs(5));
+    returns_after_an_erasure(Sim::kill, "secret", 6, secs(5));
 }
 
-fn returns_after_an_erasure(delay: Duration) {
+#[test]
+fn a_member_that_was_only_cut_off_fetches_no_erased_bytes() {
+    for (size, delay) in [(6, 1), (LARGE, 1), (6, 80), (LARGE, 80)] {
+        returns_after_an_erasure(|sim, away| sim.isolate(&[Node::Server(away)]), "secret", size, secs(delay));
+    }
+}
+
+#[test]
+fn a_member_that_returns_gets_no_bytes_that_were_moved_and_then_erased() {
+    for (size, delay) in [(6, 5), (LARGE, 5), (6, 80), (LARGE, 80)] {
+        returns_after_an_erasure(Sim::kill, "moved", size, secs(delay));
+    }
+}
+
+#[test]
+fn a_member_that_returns_gets_no_bytes_that_were_erased_after_a_split() {
+    let split = |sim: &mut Sim| {
+        let at = Some(sim.file("m"));
+        let job = sim.operate(async move |operator| {
+            let split = operator.plan_split(&operator.survey().await, RING, at)?;
+            operator.split(&vec![keel_sim::key("administrator", 0)], &[split]).await?.remove(0)
+        });
+        sim.finish(&job, crate::JOB).expect("the job ends").unwrap();
+    };
+    // The pass that follows a split soon collects them.
+    for size in [6, LARGE] {
+        returns_after(Sim::kill, split, "secret", size, secs(2));
+    }
+}
+
+fn returns_after_an_erasure(leave: fn(&mut Sim, ServerId), name: &str, size: usize, delay: Duration) {
+    returns_after(leave, |_| {}, name, size, delay);
+}
+
+/// The bytes are saved as `secret`, and erased under this name after `meanwhile`.
+fn returns_after(
+    leave: fn(&mut Sim, ServerId),
+    meanwhile: fn(&mut Sim),
+    name: &str,
+    size: usize,
+    delay: Duration,
+) {
     let mut shape = Shape { blocks_kept_for: secs(3600), secondaries: Vec::new(), ..Shape::tolerating(1) };
     shape.periods.rest = secs(3600);
     let mut sim = Sim::new(1, shape, Detail::Faults);
-    save(&mut sim, 0, 60_000);
+    save(&mut sim, 0, 10_000 * size.min(300));
     // A restart has each member count those bytes, beside which the erased ones are not worth a pass.
     for server in servers(0..4) {
         sim.run_for(secs(5));
@@ -163,16 +236,30 @@ fn returns_after_an_erasure(delay: Duration) {
         sim.start(server);
     }
     sim.run_for(secs(25));
-    sim.kill(AWAY);
-    save_as(&mut sim, "secret", b"erased");
-    save_as(&mut sim, "secret", b"harmless");
-    let erase = Ask::Administer(sim.file("secret"), Op::Erase(VersionNumber(1)));
-    assert!(sim.call(0, erase).outcome().unwrap().is_applied());
+    leave(&mut sim, AWAY);
+    let administer = |sim: &mut Sim, name, op| {
+        assert!(sim.call(0, Ask::Administer(sim.file(name), op)).outcome().unwrap().is_applied());
+    };
+    let bytes = vec![9; size];
+    let (project, content) = (sim.projects[0], split(bytes.clone().into()).0);
+    save_as(&mut sim, "secret", &bytes);
+    meanwhile(&mut sim);
+    if name != "secret" {
+        let (from, to, version, replaces) =
+            ("secret".into(), name.into(), VersionNumber(1), VersionNumber(0));
+        let moves = vec![Move { from, version, content, to, replaces, path_tag: None }];
+        administer(&mut sim, "", Op::Configure(vec![Setting::KeepVersions(Some(0))]));
+        administer(&mut sim, name, Op::Move(moves));
+        administer(&mut sim, "", Op::Configure(vec![Setting::KeepVersions(None)]));
+    }
+    save_as(&mut sim, name, b"harmless");
+    administer(&mut sim, name, Op::Erase(VersionNumber(1)));
     sim.run_for(delay);
-    let (project, erased) = (sim.projects[0], Hash::of_bytes(b"erased"));
-    assert!(sim.holds(ServerId(0), project, erased));
+    assert!(sim.holds(ServerId(0), project, content.root));
+    sim.reconnect();
     sim.start(AWAY);
-    assert!(!sim.run_until(secs(20), |sim| sim.holds(AWAY, project, erased)), "it was sent the erased bytes");
+    let has_them = |sim: &Sim| sim.holds(AWAY, project, content.root);
+    assert!(!sim.run_until(secs(60), has_them), "it was sent {size} erased bytes after {delay:?}");
     assert!(sim.holds(AWAY, project, Hash::of_bytes(b"harmless")));
     assert_eq!(count(&sim, RareEvent::CopiedState), 0);
 }

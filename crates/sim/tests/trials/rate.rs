@@ -9,8 +9,9 @@ use keel_client::core::Session;
 use keel_machine::RareEvent;
 use keel_proof::content::Content;
 use keel_proof::{Blob, Condition, Epoch, Key, Metadata, Op, RingId};
-use keel_sim::{Ask, Call, CallId, Detail, Processors, START_TIME, Shape, Sim, key};
+use keel_sim::{Ask, Call, CallId, Capacity, Detail, Processors, START_TIME, Shape, Sim, key};
 use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
+use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 const RING: RingId = RingId(1);
@@ -127,23 +128,32 @@ fn wait(call: &Call) -> Duration {
 
 /// User 0 sends this many saves to every member, past her client, with the stamp that `stamp` makes of the true one.
 fn send_past_the_client(sim: &mut Sim, saves: u64, stamp: fn(u32) -> u32) {
+    for submit in past_the_client(sim, sim.file("a"), (saves, 1024), stamp) {
+        sim.members(RING).into_iter().for_each(|member| sim.inject_from_user(0, member, submit.clone()));
+    }
+}
+
+fn past_the_client(sim: &Sim, file: Key, (saves, size): (u64, usize), stamp: fn(u32) -> u32) -> Vec<Message> {
     let session = Session::new(key("user", 0), sim.directory.cluster, &key("link", 0).public());
     let reply_to = ReplyTo { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0), mark: None };
-    let bytes = Blob::from(vec![1; 1024]);
+    let bytes = Blob::from(vec![1; size]);
     let op = Op::Save {
         condition: Condition::Always,
         content: Content::of_chunk(&bytes),
         metadata: Metadata::new(),
     };
-    for nonce in 0..saves {
-        let save = session.prepare(START_TIME + sim.now(), nonce, sim.file("a"), op.clone(), bytes.clone());
+    let submit = |nonce| {
+        let save = session.prepare(START_TIME + sim.now(), nonce, file.clone(), op.clone(), bytes.clone());
         let (update, sent_ms) = (save.unwrap().update(), stamp(sim.now().as_millis() as u32));
-        let submit =
-            ToConsensus::Submit { reply_to, update, intent: Intent::Order, patience_ms: u16::MAX, sent_ms };
-        for member in sim.members(RING) {
-            sim.inject_from_user(0, member, Message::Consensus(submit.clone()));
-        }
-    }
+        Message::Consensus(ToConsensus::Submit {
+            reply_to,
+            update,
+            intent: Intent::Order,
+            patience_ms: u16::MAX,
+            sent_ms,
+        })
+    };
+    (0..saves).map(submit).collect()
 }
 
 #[test]
@@ -179,6 +189,27 @@ fn a_leader_that_hides_the_rate_does_not_let_an_overload_in() {
     let mut ring = Ring::new(1, 20);
     ring.sim.attack(&[ring.sim.leader(RING)], Attack::FalseRate { weight_per_s: 0 });
     ring.withstands_ten_times_its_load(|ring| _ = ring.run(3, 10 * CARRIED));
+}
+
+/// RA1. Whoever leads has long passes, as on a core that it shares.
+#[test]
+fn a_leader_does_not_resign_for_the_stalls_of_an_overload() {
+    let mut ring = Ring::new(1, 3);
+    ring.run(3, CARRIED / 2);
+    ring.run(1, 4 * CARRIED);
+    let mut ticks = 0;
+    let mut stalled = ring.sim.leader(RING);
+    ring.beside = Box::new(move |sim| {
+        ticks += 1;
+        if ticks % 17 == 0 {
+            stalled = sim.leader(RING);
+            sim.pause(stalled);
+        } else if ticks % 17 == 4 {
+            sim.resume(stalled);
+        }
+    });
+    ring.run(8, 4 * CARRIED);
+    assert!(!ring.sim.rare.contains_key(&RareEvent::Resigned) && !ring.deposed(), "{:?}", ring.sim.rare);
 }
 
 #[test]
@@ -234,4 +265,54 @@ fn a_user_who_ignores_the_rate_holds_back_nobody_else() {
         let slowest = ring.slowest(calls, |_| true);
         assert!(slowest < SECOND && !ring.deposed(), "{slowest:?}");
     }
+}
+
+/// The step from idle is a surge, which starts a rate. Every primary loses its cores for 100 ms in 300.
+#[test]
+fn a_noisy_ring_that_carries_its_load_refuses_nothing() {
+    let processors = Some(Processors { slowdown: 8 });
+    let shape =
+        Shape { processors, users_a_site: 30, projects: 3, ..Shape::tidewater_tolerating(1, "boston") };
+    let mut ring = Ring::of(shape, 3);
+    let (primaries, mut ticks) = (ring.sim.shape.primaries(), 0);
+    ring.beside = Box::new(move |sim| {
+        ticks += 1;
+        for &primary in &primaries {
+            match (ticks + 7 * primary.0) % 30 {
+                0 => sim.pause(primary),
+                10 => sim.resume(primary),
+                _ => {}
+            }
+        }
+    });
+    ring.run(3, CARRIED / 10);
+    let calls = ring.run(8, 2 * CARRIED);
+    ring.sim.shape.primaries().into_iter().for_each(|primary| ring.sim.resume(primary));
+    ring.slowest(calls, |_| true);
+}
+
+/// The leader's link carries a small part of the flood, which would fill its pool.
+#[test]
+fn a_flood_waits_unread_and_so_is_not_refused_and_delays_nobody() {
+    let processors = Some(Processors { slowdown: 2 });
+    let links = Some(Capacity { primary_mbit_s: Some(200), ..Capacity::default() });
+    let shape = Shape { processors, links, users_a_site: 5, ..Shape::tidewater_tolerating(1, "boston") };
+    let mut ring = Ring::of(shape, 2);
+    let flooded = Key::new(ring.sim.projects.remove(0), "a");
+    ring.sim.call(0, Ask::Save(flooded.clone(), vec![1].into(), Condition::Always));
+    ring.run(3, CARRIED / 10);
+    ring.sim.lose(|_, _, message| {
+        assert!(!matches!(message, Message::Reply(_, Reply::Declined(Declined::Busy))), "a save was refused");
+        false
+    });
+    ring.beside = Box::new(move |sim| {
+        let leader = sim.leader(RING);
+        for submit in past_the_client(sim, flooded.clone(), (3, 60_000), |now| now) {
+            sim.inject_from_user(0, leader, submit);
+        }
+    });
+    ring.run(5, CARRIED / 10);
+    let calls = ring.run(5, CARRIED / 10);
+    let slowest = ring.slowest(calls, |_| true);
+    assert!(slowest < SECOND * 2 / 3, "{slowest:?}");
 }

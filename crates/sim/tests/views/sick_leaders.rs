@@ -5,12 +5,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keel_adversary::Attack;
-use keel_client::Recency;
+use keel_client::core::Session;
+use keel_client::{Error, Recency};
 use keel_machine::RareEvent;
-use keel_proof::{Committee, Condition, ServerId, SiteId};
-use keel_sim::{Ask, Call, Capacity, Detail, Node, Processors, Shape, Sim, SiteLink};
-use keel_wire::Message;
-use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_proof::{Blob, Committee, Condition, Epoch, Key, Op, ServerId, SiteId};
+use keel_sim::{
+    Ask, Call, Capacity, Detail, NetworkFaults, Node, Processors, START_TIME, Shape, Sim, SiteLink, key,
+};
+use keel_wire::consensus::{Intent, ReplyTo, ToConsensus, ToMember};
+use keel_wire::{Message, Tag};
 
 use super::RING;
 
@@ -311,6 +314,118 @@ fn liars_that_claim_sickness_and_doubt_the_leader_change_nothing() {
     run.freeze(HOME, 80, 160);
     run.load(ms(8000));
     assert!(run.leaders.len() == 1 && !run.sim.is_liar(run.leaders[0]), "{:?}", run.leaders);
+}
+
+#[test]
+fn a_member_that_sends_its_readers_away_for_nothing_costs_them_one_round_trip() {
+    let mut run = Run::of(0, Shape { secondaries: vec![SiteId(1); 2], ..Shape::tidewater("boston") });
+    run.sim.attack(&[HOME], Attack::FeignSickness);
+    run.reads = vec![Recency::NEVER_BACKWARD, Recency::Fresh];
+    run.load(ms(3000));
+    let since = run.sim.now();
+    run.load(ms(5000));
+    run.sim.run_for(ms(1000));
+    assert!(read_p99(&run.sim, since, Recency::NEVER_BACKWARD) <= 40);
+    assert!(read_p99(&run.sim, since, Recency::Fresh) <= 200);
+    assert_eq!(run.sim.check(), Ok(()));
+}
+
+/// Miami is the accomplice, so all of Boston's saves go by Seattle, whose share is then full.
+#[test]
+fn two_slow_leaders_cost_the_nearest_honest_site_no_more_than_the_home() {
+    const SEATTLE: usize = 3;
+    let mut sim = Sim::new(0, Shape { users_a_site: 5, ..Shape::tidewater("boston") }, Detail::Nothing);
+    sim.set_network_faults(NetworkFaults { jitter: ms(2), ..NetworkFaults::default() });
+    sim.run_for(ms(2500));
+    for nth in 0..1600 {
+        if nth == 200 {
+            sim.attack(&[HOME, ServerId(2)], Attack::SlowLeader { delay: None });
+        }
+        let site = if nth % 16 == 0 { SEATTLE } else { HOME.0 as usize };
+        let user = site + sim.shape.sites() * sim.rng.below(5);
+        sim.ask(user, Ask::Save(sim.file(&nth.to_string()), vec![1; 5000].into(), Condition::Always));
+        sim.run_for(ms(6));
+    }
+    sim.run_for(ms(3000));
+    let ring = &sim.directory.rings[&RING];
+    let excess = |call: &Call| {
+        let cost = sim.directory.save_time(ring, SiteId(1), sim.site_of_user(call.user), ring.quorum());
+        (call.ended.as_ref().unwrap().0.at - call.began.at).saturating_sub(cost)
+    };
+    let longest = [HOME.0 as usize, SEATTLE].map(|site| {
+        let calls = sim.history.calls.iter().filter(|call| call.user % sim.shape.sites() == site);
+        calls.map(excess).max().unwrap()
+    });
+    assert!(longest[1] <= longest[0] && longest[0] <= ms(175), "{longest:?}");
+}
+
+/// Each is the nearest witness for the other's ring, and these saves are too large to begin with two.
+#[test]
+fn a_client_that_one_slow_leader_has_made_wary_is_not_caught_by_its_accomplice() {
+    let mut sim = Sim::new(0, Shape { projects: 2, ..Shape::tidewater("boston") }, Detail::Nothing);
+    sim.run_for(ms(2500));
+    sim.attack(&[HOME, ServerId(2)], Attack::SlowLeader { delay: None });
+    let mut save_twice_in = |project: usize| {
+        let began = sim.now();
+        for name in ["a", "b"] {
+            let file = Key::new(sim.projects[project], name);
+            sim.ask(HOME.0 as usize, Ask::Save(file, vec![1; 20_000].into(), Condition::Always));
+            sim.run_for(ms(1));
+        }
+        assert!(sim.run_until(ms(5000), |sim| sim.history.calls.iter().all(|it| it.ended.is_some())));
+        sim.now() - began
+    };
+    let waits = [0, 1].map(&mut save_twice_in);
+    assert!(waits[0] > ms(400) && waits[1] < ms(400), "{waits:?}");
+}
+
+/// She tells each witness that she has sent her save to the leader, or to a past one, and sends the leader nothing.
+#[test]
+fn a_user_who_lies_to_her_witnesses_changes_no_leader_and_delays_nobody() {
+    let mut run = Run::new(0);
+    let session = Session::new(key("user", 0), run.sim.directory.cluster, &key("link", 0).public());
+    let reply_to = ReplyTo { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0), mark: None };
+    for nonce in 0..600 {
+        let op = Op::Delete { condition: Condition::Always };
+        let time = START_TIME + run.sim.now();
+        let update = session.prepare(time, nonce, run.sim.file("a"), op, Blob::default()).unwrap().update();
+        let leader = if nonce % 2 == 0 { HOME } else { ServerId(2) };
+        let intent = Intent::Witness { site: SiteId(nonce as u16 % 7), leader };
+        let submit = ToConsensus::Submit { reply_to, update, intent, patience_ms: u16::MAX, sent_ms: 0 };
+        for member in run.sim.members(RING).into_iter().filter(|member| *member != HOME) {
+            run.sim.inject_from_user(0, member, Message::Consensus(submit.clone()));
+        }
+        if nonce % 3 == 0 {
+            run.load(STEP);
+        }
+    }
+    assert!(run.needless().1 <= 20 && run.leaders.is_empty());
+}
+
+/// The leader takes the saves of half of the gateways, which is hard work, and of the others only those that are guaranteed.
+// Known issue RA2.
+#[test]
+#[should_panic(expected = "saves were refused")]
+fn a_leader_that_works_hard_and_ignores_some_saves_gets_none_refused() {
+    let mut sim = Sim::new(0, Shape { users_a_site: 4, ..Shape::tidewater("boston") }, Detail::Nothing);
+    (0..sim.auditor()).for_each(|user| sim.act_as_gateway(user));
+    sim.run_for(ms(2500));
+    sim.lose(|from, to, message| {
+        let is_ignored = match message {
+            Message::Consensus(ToConsensus::Submit { .. }) => matches!(from, Node::User(user) if user > 14),
+            Message::Consensus(ToConsensus::Member { message: ToMember::Have(_), .. }) => true,
+            _ => false,
+        };
+        is_ignored && to == Node::Server(HOME)
+    });
+    for nth in 0..2000 {
+        let user = HOME.0 as usize + sim.shape.sites() * (nth % 4);
+        sim.ask(user, Ask::Save(sim.file(&nth.to_string()), vec![1; 4000].into(), Condition::Always));
+        sim.run_for(ms(4));
+    }
+    let calls = sim.history.calls.iter();
+    let refused = calls.filter(|call| matches!(call.ended, Some((_, Err(Error::NotSent))))).count();
+    assert!(refused == 0, "{refused} saves were refused, and {} leads", sim.leader(RING));
 }
 
 #[test]

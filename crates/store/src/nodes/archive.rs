@@ -216,14 +216,26 @@ impl Archive {
         self.files.page_cache.read_stored(&path, label.offset.into(), length).map(Vec::from)
     }
 
+    /// The highest serial number of any node here.
+    pub fn newest(&self) -> Option<u64> {
+        let open = self.writer.lock();
+        let closed = self.segments.lock().values().map(|segment| segment.newest).max();
+        closed.max(open.as_ref().map(|writer| writer.table.newest))
+    }
+
     /// Appends nodes, except those that have an intact copy in a segment that is not retired. The nodes can be read
     /// at once, and are durable after [`Self::sync`].
-    pub fn append(&self, nodes: &[Arc<Node>]) -> io::Result<()> {
+    ///
+    /// No copy is looked for of a node that is above `newest`, which is [`Self::newest`] from before the first of a job's nodes.
+    pub fn append(&self, nodes: &[Arc<Node>], newest: Option<u64>) -> io::Result<()> {
         let mut open = self.writer.lock();
         let counts = |number| !self.is_retired(number);
         let mut new = Vec::new();
         for node in nodes {
-            new.extend(self.read_among(&node.hash(), counts, &mut None)?.is_none().then_some(&**node));
+            let is_newer = Some(node.serial()) > newest;
+            if is_newer || self.read_among(&node.hash(), counts, &mut None)?.is_none() {
+                new.push(&**node);
+            }
         }
         if new.is_empty() {
             return Ok(());
@@ -311,12 +323,9 @@ impl Archive {
             .map(|(number, _)| *number)
     }
 
-    /// Each closed segment, with the bytes of its nodes that have one of these tags.
+    /// Each closed segment, with the bytes of its nodes that have one of these sorted tags.
     pub fn weigh(&self, tags: &[Tag]) -> Vec<(u32, Segment, u64)> {
-        let mut weights = BTreeMap::<u32, u64>::new();
-        for (label, number) in tags.iter().flat_map(|tag| self.places_of(*tag)) {
-            *weights.entry(number).or_default() += u64::from(label.size);
-        }
+        let mut weights = self.places.weigh(tags, &self.files.page_cache);
         let weighed =
             |(number, segment): (&u32, &Segment)| (*number, *segment, weights.remove(number).unwrap_or(0));
         self.segments.lock().iter().map(weighed).collect()

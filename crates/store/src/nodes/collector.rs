@@ -247,10 +247,10 @@ impl Progress {
             nodes.extend(archive.read_together(stretch, number)?.into_iter().map(Arc::new));
             if size_of_all(&nodes) >= HELD_BYTES {
                 moved += size_of_all(&nodes);
-                write_paced(archive, &std::mem::take(&mut nodes), quota, |_| ())?;
+                write_paced(archive, &std::mem::take(&mut nodes), quota, &false.into(), |_| ())?;
             }
         }
-        write_paced(archive, &nodes, quota, |_| ())?;
+        write_paced(archive, &nodes, quota, &false.into(), |_| ())?;
         moved += size_of_all(&nodes);
         // ⚠ A node that could not be read may be readable later, and this may be its last copy.
         let is_in_doubt = is_partial || moved < live.iter().map(|label| label.size as usize).sum();

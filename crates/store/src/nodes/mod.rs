@@ -2,6 +2,7 @@
 //! decoded nodes.
 
 mod archive;
+mod buckets;
 mod collector;
 mod places;
 mod run;
@@ -10,7 +11,7 @@ pub mod segment;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -63,6 +64,8 @@ pub struct Nodes {
     memory_bytes: u64,
     /// The memory of the last checkpoint's new nodes.
     waiting_bytes: AtomicU64,
+    /// See [`keel_machine::Write::HurryCheckpoint`].
+    is_hurried: AtomicBool,
     /// See [`Self::limit_cache`].
     cache_limit: Mutex<u64>,
     /// Nodes that were copied from a peer, and are not yet in an archive.
@@ -149,6 +152,7 @@ impl Nodes {
             decoded,
             memory_bytes,
             waiting_bytes,
+            is_hurried: false.into(),
             cache_limit: u64::MAX.into(),
             queued,
             ancestors,
@@ -291,7 +295,8 @@ impl Nodes {
     /// checkpoint.
     pub fn insert_queued(&self, ring: RingId, nodes: &[(Hash, Blob)]) -> io::Result<()> {
         let decoded = nodes.iter().filter_map(|(_, bytes)| Node::decode(bytes.clone()).ok());
-        self.archive(ring).append(&Vec::from_iter(decoded.map(Arc::new)))?;
+        let archive = self.archive(ring);
+        archive.append(&Vec::from_iter(decoded.map(Arc::new)), archive.newest())?;
         self.fit_places();
         let mut queued = self.queued.lock();
         nodes.iter().for_each(|(hash, _)| drop(queued.remove(&(ring, *hash))));
@@ -315,12 +320,16 @@ impl Nodes {
         self.waiting_bytes() * WAITING_ONE_IN * 100 / self.memory_bytes.max(1)
     }
 
+    pub fn hurry(&self, is_hurried: bool) {
+        self.is_hurried.store(is_hurried, Ordering::Relaxed);
+    }
+
     /// Stores a map's new nodes durably, children first, so that the map can drop them from memory. Returns their
     /// size. They are part of a job of `whole` bytes, which sets the pace.
     pub fn flush(&self, ring: RingId, nodes: &[Arc<Node>], whole: usize) -> io::Result<usize> {
         let bytes = size_of_all(nodes);
         let whole = whole * (UNHURRIED_MEMORY / self.memory_bytes.max(1 << 20)).max(1) as usize;
-        write_paced(&self.archive(ring), nodes, whole, |node| {
+        write_paced(&self.archive(ring), nodes, whole, &self.is_hurried, |node| {
             self.decoded.insert((ring, node.hash()), Arc::clone(node));
             node.mark_flushed();
         })?;
@@ -436,13 +445,17 @@ fn write_paced(
     archive: &Archive,
     nodes: &[Arc<Node>],
     whole: usize,
+    is_hurried: &AtomicBool,
     stored: impl Fn(&Arc<Node>),
 ) -> io::Result<()> {
     let [pieces, in_all] = [size_of_all(nodes), whole].map(|bytes| bytes.div_ceil(PIECE_BYTES).max(1));
+    let newest = archive.newest();
     let (start, spacing) = (Instant::now(), PIECE_SPACING.min(LONGEST_WRITE / in_all as u32));
     for (nth, piece) in (0..).zip(nodes.chunks(nodes.len().div_ceil(pieces).max(1))) {
-        thread::sleep((spacing * nth).saturating_sub(start.elapsed()));
-        archive.append(piece)?;
+        if !is_hurried.load(Ordering::Relaxed) {
+            thread::sleep((spacing * nth).saturating_sub(start.elapsed()));
+        }
+        archive.append(piece, newest)?;
         archive.sync()?;
         piece.iter().for_each(&stored);
     }

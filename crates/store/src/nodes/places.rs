@@ -5,13 +5,14 @@
 //! ever synced, recovered or converted.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 
+use super::buckets::Buckets;
 use super::run::{Place, Run};
 use super::segment::{Label, Tag};
 use crate::page_cache::PageCache;
@@ -34,9 +35,9 @@ pub struct Places {
 
 #[derive(Default)]
 struct Lists {
-    recent: BTreeSet<Place>,
+    recent: Buckets,
     /// The places that are being spilled, or that could not be.
-    sealed: Arc<BTreeSet<Place>>,
+    sealed: Arc<Buckets>,
     /// Longest first.
     runs: Arc<[Arc<Run>]>,
     /// `sealed` and `runs` never change, so a place in them counts only if its segment is here, and it is not damaged.
@@ -49,7 +50,7 @@ impl Places {
         for labels in labels.chunks(PLACES_AT_ONCE) {
             let mut lists = self.lists.write();
             lists.segments.insert(number);
-            lists.recent.extend(labels.iter().map(|label| (*label, number)));
+            labels.iter().for_each(|label| lists.recent.insert((*label, number)));
         }
     }
 
@@ -57,7 +58,7 @@ impl Places {
         self.lists.write().segments.remove(&number);
         for labels in labels.chunks(PLACES_AT_ONCE) {
             let mut lists = self.lists.write();
-            labels.iter().for_each(|label| _ = lists.recent.remove(&(*label, number)));
+            labels.iter().for_each(|label| lists.recent.remove((*label, number)));
         }
         self.lists.write().damaged.retain(|(_, of)| *of != number);
     }
@@ -73,11 +74,10 @@ impl Places {
 
     /// The places with this tag, and whether those are all. Those in a run that cannot be read are left out.
     pub fn of(&self, tag: Tag, page_cache: &PageCache) -> (Vec<Place>, bool) {
-        let first = (Label { tag, offset: 0, size: 0 }, 0);
         let mut lists = self.lists.read();
         let (mut places, mut are_all) = (Vec::new(), true);
         for set in [&lists.recent, &lists.sealed] {
-            places.extend(set.range(first..).take_while(|(label, _)| label.tag == tag));
+            places.extend(set.of(tag));
         }
         if !lists.runs.is_empty() {
             let runs = Arc::clone(&lists.runs);
@@ -87,6 +87,33 @@ impl Places {
         }
         places.retain(|place| lists.segments.contains(&place.1) && !lists.damaged.contains(place));
         (places, are_all)
+    }
+
+    /// For each segment, the bytes of its nodes that have one of these sorted tags. Each run is read once, from end to end.
+    /// It may count too few, if some cannot be read.
+    pub fn weigh(&self, tags: &[Tag], page_cache: &PageCache) -> BTreeMap<u32, u64> {
+        let mut weights = BTreeMap::<u32, u64>::new();
+        let mut add = |(label, number): Place| *weights.entry(number).or_default() += u64::from(label.size);
+        let runs = {
+            let _spilling = self.spilling.lock();
+            for tags in tags.chunks(PLACES_AT_ONCE) {
+                let lists = self.lists.read();
+                tags.iter()
+                    .flat_map(|tag| lists.recent.of(*tag).chain(lists.sealed.of(*tag)))
+                    .for_each(&mut add);
+            }
+            Arc::clone(&self.lists.read().runs)
+        };
+        for run in runs.iter() {
+            let mut tags = tags.iter().peekable();
+            for place in Arc::clone(run).all(page_cache).flatten() {
+                while tags.next_if(|tag| **tag < place.0.tag).is_some() {}
+                if tags.peek() == Some(&&place.0.tag) {
+                    add(place);
+                }
+            }
+        }
+        weights
     }
 
     /// The memory that a spill would free.
@@ -105,13 +132,13 @@ impl Places {
         let _spilling = self.spilling.lock();
         let (sealed, mut runs, segments) = {
             let lists = &mut *self.lists.write();
-            if lists.sealed.is_empty() {
+            if lists.sealed.len() == 0 {
                 lists.sealed = std::mem::take(&mut lists.recent).into();
             }
             (Arc::clone(&lists.sealed), lists.runs.to_vec(), lists.segments.clone())
         };
         let (mut count, failure) = (sealed.len(), Cell::new(None));
-        let mut merged: Box<dyn Iterator<Item = Place>> = Box::new(sealed.iter().copied());
+        let mut merged: Box<dyn Iterator<Item = Place>> = Box::new(sealed.sorted());
         while let Some(run) = runs.pop_if(|run| run.len() <= GROWTH * count) {
             count += run.len();
             let read =
@@ -172,6 +199,12 @@ mod tests {
             let mut found = Vec::from_iter(tags.into_iter().flat_map(|tag| places.of(tag, &page_cache).0));
             found.sort_unstable();
             assert!(found.iter().eq(&model), "after segment {number}");
+            let live = Vec::from_iter(BTreeSet::from_iter((0..700).map(tag)));
+            let is_live = |label: &&Label| live.binary_search(&label.tag).is_ok();
+            if number % 7 != 3 {
+                let expected = labels(number).iter().filter(is_live).count() as u64;
+                assert_eq!(places.weigh(&live, &page_cache).remove(&number).unwrap_or(0), expected);
+            }
         }
         assert!(places.memory_bytes() < model.len() as u64 && places.lists.read().runs.len() <= 3);
     }

@@ -56,7 +56,12 @@ impl Run {
     pub fn find(&self, tag: Tag, page_cache: &PageCache, found: &mut Vec<Place>) -> io::Result<()> {
         let later = self.blocks.partition_point(|(first, _)| *first < tag);
         let end = later + self.blocks[later..].iter().take_while(|(first, _)| *first == tag).count();
-        self.read(later.saturating_sub(1)..end, page_cache, |place| place.starts_with(&tag.0), found)
+        self.read(
+            later.saturating_sub(1)..end,
+            page_cache,
+            |place| place.first_chunk() == Some(&tag.0),
+            found,
+        )
     }
 
     pub fn all(self: Arc<Self>, page_cache: &PageCache) -> impl Iterator<Item = io::Result<Place>> {

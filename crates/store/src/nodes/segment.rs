@@ -10,6 +10,7 @@
 //!
 //! A server never reads the certificates. They prove the states of a backup whose list of checkpoints was copied at another time.
 
+use std::cmp::Ordering;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -23,8 +24,23 @@ use crate::device::{self, Device};
 const FRAME_BYTES: usize = 12;
 
 /// The first 8 bytes of a node's hash. Two nodes may share a tag, so a tag only says where to look.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tag(pub [u8; 8]);
+
+/// The order of the bytes, without a call to `memcmp`.
+impl Ord for Tag {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        u64::from_be_bytes(self.0).cmp(&u64::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for Tag {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 /// Where one node is in a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

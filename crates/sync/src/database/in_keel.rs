@@ -1,5 +1,5 @@
 //! Changes a database and its logs in Keel, all in one block. That is a publication of the paths that begin with the
-//! database's (rules U1 to U3).
+//! database's (rules U1 to U3). Whoever may only add has a bundle for that, and empties a log that others would delete.
 
 use std::collections::BTreeMap;
 
@@ -7,11 +7,12 @@ use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use keel::Saved;
 use keel_client::{Certified, Error, Pick, Publication, Recency, User};
-use keel_proof::{Condition, Op, Outcome, Refusal, RequestId, Version, VersionNumber};
+use keel_proof::{Condition, Key, Op, Outcome, Refusal, RequestId, Version, VersionNumber};
 
 use crate::growing::{Changed, look_again};
-use crate::turns::Turn;
-use crate::upload::Ready;
+use crate::listing::split;
+use crate::turns::{Staging, Turn};
+use crate::upload::{Latest, Ready};
 use crate::{Conflict, Entry, Remote, keel_cause};
 
 /// A save of any other path with that beginning ends the publication.
@@ -48,6 +49,9 @@ pub async fn save_together<Noted: Future<Output = Result<(), Error>>>(
     for _ in 0..TRIES {
         let publication = match user.begin_publication(&database.key()).await {
             Err(Error::Refused(Refusal::SpansRings)) => return save_apart(user, database, parts, note).await,
+            Err(Error::Refused(Refusal::Denied)) => {
+                return bundle_alone(user, database, parts, turn, note).await;
+            }
             publication => publication?,
         };
         let error = match publish(user, &publication, parts, turn, &note).await {
@@ -63,6 +67,86 @@ pub async fn save_together<Noted: Future<Output = Result<(), Error>>>(
         return Err(error);
     }
     Err(Conflict::Raced.into())
+}
+
+/// Whether this name has a file, for a user who may not read it.
+pub async fn is_taken_for_adder(user: &User, log: &Remote) -> Result<bool> {
+    let probed = async { Ready::empty(user, log).await?.probe(user).await }.await;
+    match probed.as_ref().err().and_then(keel_cause) {
+        // She cannot have saved such a name.
+        Some(Error::Invalid(_) | Error::Refused(Refusal::LeadsOut | Refusal::Denied)) => Ok(false),
+        _ => Ok(probed?.is_live),
+    }
+}
+
+/// For whoever may begin no publication.
+async fn bundle_alone<Noted: Future<Output = Result<(), Error>>>(
+    user: &User,
+    database: &Remote,
+    parts: &[Part],
+    turn: &Turn,
+    note: impl Fn(RequestId) -> Noted,
+) -> Result<Vec<Saved>> {
+    let folder = Key::new(database.project, split(&database.address.path).0);
+    for _ in 0..TRIES {
+        let Some(bundle) = user.bundle(&folder) else { return add_apart(user, database, parts, note).await };
+        let staging = Staging::of(&bundle);
+        let published = async {
+            let turn = turn.in_bundle(&staging);
+            let stagings = parts.iter().map(|part| part.add_to_bundle(user, &staging.stager, &turn));
+            let mut saved = try_join_all(stagings).await?;
+            let update = bundle.prepare(parts.len() as u32)?;
+            note(update.request_key().id).await?;
+            let certificate = Saved::of(user.submit(&update).await?)?.certificate;
+            saved.iter_mut().for_each(|saved| saved.certificate = certificate.clone());
+            anyhow::Ok(saved)
+        };
+        let error = match published.await {
+            Ok(saved) => return Ok(saved),
+            Err(error) => error,
+        };
+        let cause = keel_cause(&error);
+        if cause.is_none_or(|cause| cause.class() != keel_client::Class::Unavailable) {
+            // It ends by itself otherwise.
+            _ = bundle.abandon().await;
+        }
+        if !matches!(cause, Some(Error::Refused(Refusal::Overtaken | Refusal::Outdated))) {
+            return Err(error);
+        }
+    }
+    Err(Conflict::Raced.into())
+}
+
+/// She has no bundle in a folder that a split runs through. So the logs are empty while the database changes.
+async fn add_apart<Noted: Future<Output = Result<(), Error>>>(
+    user: &User,
+    database: &Remote,
+    parts: &[Part],
+    note: impl Fn(RequestId) -> Noted,
+) -> Result<Vec<Saved>> {
+    let save = async |ready: &Ready, condition| {
+        let saved = ready.save(user, condition, &Turn::at_once(), &note).await?;
+        anyhow::Ok(saved.expect("only a folder may need no version"))
+    };
+    for part in parts {
+        let Latest { number, is_live } = Ready::empty(user, &part.to).await?.probe(user).await?;
+        part.require_holds(number, is_live)?;
+    }
+    let is_database = |part: &Part| part.to.address == database.address;
+    let mut all = BTreeMap::new();
+    if parts.iter().any(is_database) {
+        for (index, log) in parts.iter().enumerate().filter(|(_, part)| !is_database(part)) {
+            all.insert(index, save(&Ready::empty(user, &log.to).await?, log.condition).await?);
+        }
+    }
+    let mut order = Vec::from_iter(parts.iter().enumerate());
+    order.sort_by_key(|(_, part)| !is_database(part));
+    for (index, part) in order {
+        let ready = part.save.as_ref().ok_or(Error::Refused(Refusal::Denied))?;
+        let condition = all.get(&index).map_or(part.condition, |emptied| Condition::Version(emptied.version));
+        all.insert(index, save(ready, condition).await?);
+    }
+    Ok(all.into_values().collect())
 }
 
 /// No block spans two rings. So the database is deleted while its logs change, and is never beside one of another state.
@@ -142,13 +226,18 @@ impl Part {
         let latest = user.before_update().stat(&self.to.key(), Pick::Latest, Recency::Fresh).await?.value;
         let number = latest.as_ref().map(|it| it.number).unwrap_or_default();
         let live = matches!(latest, Some(Version { content: Some(_), .. }));
+        self.require_holds(number, live)?;
+        Ok(number)
+    }
+
+    fn require_holds(&self, number: VersionNumber, live: bool) -> Result<()> {
         let holds = match self.condition {
             Condition::Always => true,
             Condition::Absent => !live,
             Condition::Version(wanted) => wanted == number,
         };
         ensure!(holds, Error::Conflict { latest: number, live });
-        Ok(number)
+        Ok(())
     }
 
     async fn delete<Noted: Future<Output = Result<(), Error>>>(

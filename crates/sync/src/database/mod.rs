@@ -10,7 +10,7 @@ use anyhow::Result;
 use keel_client::{Kind, User};
 
 use crate::{Entry, LocalEntry};
-pub use in_keel::{Part, save_together};
+pub use in_keel::{Part, is_taken_for_adder, save_together};
 pub use on_disk::{LocalPart, write_together};
 
 /// A kind of database. Its file has `mark` at `offset`, and a log's name is the file's with one of the `endings`.
@@ -72,14 +72,23 @@ impl Format {
             }
             Entry::Implied => {}
         }
-        Ok(FORMATS
-            .into_iter()
-            .find(|it| header.get(it.offset..).is_some_and(|rest| rest.starts_with(it.mark))))
+        Ok(Self::of_header(&header))
+    }
+
+    fn of_header(header: &[u8]) -> Option<&'static Self> {
+        FORMATS.into_iter().find(|it| header.get(it.offset..).is_some_and(|rest| rest.starts_with(it.mark)))
     }
 
     pub async fn is_of(&self, file: &Entry, user: &User) -> Result<bool> {
         Ok(Self::of(file, user).await?.is_some_and(|format| format.mark == self.mark))
     }
+}
+
+pub fn is_database_on_disk(file: &LocalEntry) -> bool {
+    let mut header = [0; HEADER_BYTES as usize];
+    has_whole_pages(file.stamp.size)
+        && file.path.open_to_read().is_ok_and(|mut file| file.read_exact(&mut header).is_ok())
+        && Format::of_header(&header).is_some()
 }
 
 /// Whether this is a database that has a log now.

@@ -21,9 +21,11 @@ use super::path::stat_in;
 use super::secrets::is_secret;
 use super::{fold, kept};
 use crate::entry::Special;
-use crate::listing::{split, take_before};
+use crate::listing::{TooMany, split, take_before};
 use crate::scope::Scope;
-use crate::{Address, Entries, Entry, Excludes, Listing, LocalEntry, LocalPath, OutwardLink, Unstorable};
+use crate::{
+    Address, Entries, Entry, Excludes, Listing, LocalEntry, LocalPath, Outdated, OutwardLink, Unstorable,
+};
 
 /// The `statfs` types of tmpfs, ramfs and hugetlbfs, and of an overlay, which does not say what is below it.
 pub(super) const IN_MEMORY: [u32; 4] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0x794c_7630];
@@ -82,19 +84,29 @@ impl Listing {
         excludes: &Excludes,
         follows_links: bool,
     ) -> Result<Self> {
-        Self::of_local_part(
-            path,
-            in_keel,
-            excludes,
-            follows_links,
-            Purpose::Copying,
-            &Scope::whole(),
-            &mut |_, _| {},
-        )
+        Self::of_local_up_to(path, in_keel, excludes, follows_links, usize::MAX)
+    }
+
+    /// As [`Self::of_local`], or [`TooMany`].
+    pub(crate) fn of_local_up_to(
+        path: &LocalPath,
+        in_keel: &Address,
+        excludes: &Excludes,
+        follows_links: bool,
+        most: usize,
+    ) -> Result<Self> {
+        let mut walk = Walk::whole(path, in_keel, excludes, follows_links, Purpose::Copying)?;
+        loop {
+            ensure!(walk.listing.entries.len() <= most, TooMany);
+            if !walk.list_next() {
+                walk.sort_links();
+                return Ok(walk.listing);
+            }
+        }
     }
 
     /// ⚠ Asks by name for each file that only `in_keel` has, and adds those that are there. Call it before those are deleted,
-    /// since every reading of a busy folder may have missed one.
+    /// since every reading of a busy folder may have missed one. One that may be later than the listing's moment is [`Outdated`].
     pub fn look_again(
         &mut self,
         path: &LocalPath,
@@ -103,6 +115,8 @@ impl Listing {
     ) -> Result<()> {
         let is_missing = |(name, entry): &(&String, &Entry)| {
             !entry.is_folder()
+                && !self.later.contains(*name)
+                && !self.born_later.contains(*name)
                 && !self.entries.contains_key(*name)
                 && self.entries.contains_key(split(name).0)
         };
@@ -124,7 +138,13 @@ impl Listing {
             &scope,
             &mut |_, _| {},
         )?;
-        self.entries.extend(missing.into_iter().filter_map(|name| found.entries.remove_entry(name)));
+        let found = Vec::from_iter(missing.into_iter().filter_map(|name| found.entries.remove_entry(name)));
+        if let Some(moment) = self.moment
+            && let Some((name, _)) = found.iter().find(|(_, entry)| entry.changed() >= Some(moment))
+        {
+            return Err(anyhow::Error::new(Outdated).context(keel::printable(name)));
+        }
+        self.entries.extend(found);
         Ok(())
     }
 
@@ -199,11 +219,7 @@ impl Listing {
         });
         for part in found {
             let Some(part) = part else { return Ok(None) };
-            listing.excluded.extend(&part.excluded);
-            listing.unstorable.extend(part.unstorable);
-            listing.outward_links.extend(part.outward_links);
-            listing.drafts.extend(part.drafts);
-            listing.asides.extend(part.asides);
+            listing.add_findings(part);
         }
         listing.outward_links.sort_by_cached_key(|link| link.path.to_path());
         Ok(Some(listing))
@@ -261,13 +277,14 @@ impl<'a> Walk<'a> {
         Ok(walk)
     }
 
-    pub fn to_compare(
+    pub fn whole(
         path: &LocalPath,
         in_keel: &'a Address,
         excludes: &'a Excludes,
         follows_links: bool,
+        purpose: Purpose,
     ) -> Result<Self> {
-        Self::begin(path, in_keel, excludes, follows_links, Purpose::Comparing, &WHOLE, None)
+        Self::begin(path, in_keel, excludes, follows_links, purpose, &WHOLE, None)
     }
 
     /// Lists about `wanted` more entries, and takes out all that no later one can come before. `None` at the end.

@@ -40,6 +40,11 @@ pub async fn doubt(plan: &Plan, judge: &Judge<'_>, files: impl Fn() -> usize) ->
     undone(plan).find(|name| record.holds.has(name)).map(|name| Doubt::Held { first: keel::printable(name) })
 }
 
+/// Whether a plan that undoes at most this many of the `files` may be doubted for that.
+pub fn may_be_most(undone: usize, files: usize) -> bool {
+    undone >= FEWEST && 2 * undone > files
+}
+
 /// The files that the plan deletes or dates back.
 pub fn undone(plan: &Plan) -> impl Iterator<Item = &String> {
     let dated_back = plan.updates.iter().filter(|update| is_dated_back(update));

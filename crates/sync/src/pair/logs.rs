@@ -76,15 +76,19 @@ impl OldLogs {
 
 impl Databases {
     pub fn of(source: &Listing, destination: &Listing) -> Self {
-        let mut databases = BTreeMap::new();
+        let mut databases = Self(BTreeMap::new());
         for log in source.entries.keys().chain(&destination.excluded.names) {
             let Some((name, format)) = named_as_log(log) else { continue };
             let file = source.entries.get(name).or(destination.entries.get(name));
             let Some(file) = file.filter(|file| file.attributes().kind == Kind::File) else { continue };
-            let new = || Database { file: file.clone(), format, parts: vec![name.to_owned()] };
-            databases.entry(name.to_owned()).or_insert_with(new).parts.push(log.clone());
+            databases.add(name, file, format, log.clone());
         }
-        Self(databases)
+        databases
+    }
+
+    pub fn add(&mut self, name: &str, file: &Entry, format: &'static Format, log: String) {
+        let new = || Database { file: file.clone(), format, parts: vec![name.to_owned()] };
+        self.0.entry(name.to_owned()).or_insert_with(new).parts.push(log);
     }
 
     /// ⚠ Takes all of a database out of the plan, if that lacks any part of it. Otherwise its copies go together.
@@ -133,7 +137,7 @@ fn tie(updates: &mut [Update], parts: &[String]) {
 }
 
 impl Whole {
-    fn of(database: &Update) -> Arc<Self> {
+    pub(super) fn of(database: &Update) -> Arc<Self> {
         let Update { name, source, old, .. } = database;
         Arc::new(Self { name: name.clone(), source: source.clone(), old: old.clone() })
     }

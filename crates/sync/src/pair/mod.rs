@@ -15,21 +15,29 @@ mod places;
 mod plan;
 pub(crate) mod record;
 mod shortcut;
+mod steps;
 mod survey;
 mod watch;
 
 use std::cell::RefCell;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use keel::Timestamp;
 
-use crate::{Conflict, Done, Excludes, Kept, LinkRule, LocalPath, Remote, Session};
+use crate::pass::BUNDLED;
+use crate::turns::holds_back;
+use crate::{Conflict, Done, Excludes, Kept, LinkRule, LocalPath, Outdated, Remote, Session};
 use apply::Applier;
 use judge::Action;
 pub use plan::{Change, Plan};
 use record::Record;
+pub(crate) use shortcut::MOST_CHANGED;
 use shortcut::Trail;
+use steps::Steps;
+pub use steps::Work;
 pub use watch::{Round, Watch};
 
 /// How often the record is written. A sync that is killed forgets at most the copies of one such period.
@@ -62,6 +70,8 @@ pub struct Options {
     /// First remove the files that have been kept for this long.
     pub prune_kept: Option<Duration>,
     pub excludes: Excludes,
+    /// How many names a [step](Pair::plan_step) takes, in place of 10,000. Memory follows it.
+    pub step_names: Option<NonZeroUsize>,
 }
 
 /// Two folders, of which at least one is in Keel. No other sync of this profile works on them while it is open.
@@ -80,6 +90,12 @@ pub struct Pair<'a> {
     /// That of the latest plan, and how many files it found the same without listing them.
     trail: Option<Trail>,
     unlisted_files: usize,
+    began: Timestamp,
+    /// How many passes in a row have copied little, because a file was [`Outdated`].
+    outdated_passes: usize,
+    /// What is left after the latest plan, if that is a step.
+    steps: Option<Steps>,
+    may_step: bool,
 }
 
 /// What a sync did.
@@ -90,6 +106,10 @@ pub struct Report {
     /// Each conflict and failure, those of the plan too.
     pub errors: Vec<anyhow::Error>,
     pub kept: Option<Kept>,
+    /// Whether the sync needs another plan. If so, that takes up all that was not done, and its errors.
+    pub goes_on: bool,
+    /// Whether a file has failed that no later one may pass.
+    is_held: bool,
 }
 
 #[derive(Default)]
@@ -133,6 +153,10 @@ impl<'a> Pair<'a> {
             may_only_add: false,
             trail: None,
             unlisted_files: 0,
+            began: keel_net::now().into(),
+            outdated_passes: 0,
+            steps: None,
+            may_step: true,
         })
     }
 
@@ -141,10 +165,12 @@ impl<'a> Pair<'a> {
         let (mut report, mut errors) = (Report::default(), std::mem::take(&mut plan.errors));
         let has_saved = !plan.is_idle && self.destination.remote().is_some();
         self.record.get_mut().remove_bookmark();
+        report.is_held = plan.lacks_a_file || plan.doubt.is_some();
         if plan.doubt.is_none()
             && let Err(error) = self.carry_out(plan, &on_job, &mut report).await
         {
             report.errors.push(error);
+            report.is_held = true;
         }
         report.kept = self.top.as_ref().and_then(LocalPath::review_kept);
         for path in report.kept.iter().flat_map(|kept| &kept.written_late) {
@@ -153,6 +179,18 @@ impl<'a> Pair<'a> {
         report.errors.append(&mut errors);
         if let Some(trail) = self.trail.take().filter(|_| report.errors.is_empty()) {
             self.leave_bookmark(trail, has_saved).await;
+        }
+        let made = report.copied.done.len() + self.steps.as_ref().map_or(0, Steps::made);
+        if let Some(steps) = self.steps.take() {
+            report.is_held |= report.errors.iter().any(holds_back);
+            let ended = Box::pin(self.end_step(steps, &mut report)).await;
+            report.errors.extend(ended.err());
+        }
+        if report.errors.iter().any(|error| error.is::<Outdated>()) {
+            self.outdated_passes = if made < BUNDLED { self.outdated_passes + 1 } else { 0 };
+            if self.outdated_passes < Outdated::TRIES {
+                report.pass_on();
+            }
         }
         report
     }
@@ -218,6 +256,14 @@ impl<'a> Pair<'a> {
     fn flush(&self) -> Result<()> {
         self.session.remember()?;
         self.record.borrow_mut().flush()
+    }
+}
+
+impl Report {
+    /// Leaves all that failed to the next plan.
+    fn pass_on(&mut self) {
+        self.errors.retain(|error| matches!(error.downcast_ref(), Some(Conflict::WrittenLate)));
+        (self.copied.undone, self.deleted.undone, self.goes_on) = (0, 0, true);
     }
 }
 

@@ -6,20 +6,23 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
-use keel_client::{Attributes, Draft, Error, Kind, printable};
+use keel_client::{Attributes, Draft, Kind, Recency, printable};
 use keel_proof::content::Content;
 
 use super::doubt::{doubt, is_dated_back};
 use super::judge::{Action, Judge};
 use super::logs::{Databases, OldLogs};
 use super::record::Record;
-use super::shortcut::Trail;
-use super::{Options, Pair, Side};
-use crate::listing::{folders_above, split};
+use super::shortcut::{Haste, Trail};
+use super::{Options, Pair, Side, Work};
+use crate::listing::{TooMany, folders_above, if_found, split};
 use crate::local::Disks;
 use crate::order::Place;
 use crate::scope::{Scope, Subtrees};
-use crate::{Conflict, Doubt, Entry, Exclusions, Listing, LocalPath, OutwardLink, Unstorable, Waits};
+use crate::{
+    Conflict, Doubt, Entry, Exclusions, Listing, LocalFolder, LocalPath, Outdated, OutwardLink, Session,
+    Unstorable, Waits,
+};
 
 pub const AT_ONCE: usize = 64;
 
@@ -57,6 +60,10 @@ pub struct Plan {
     pub outward_links: Vec<OutwardLink>,
     /// The files that a sync has copied and the source has since removed, which stay for want of `--delete`.
     pub left_behind: Vec<String>,
+    /// Whether it has only some of a large folder's changes.
+    pub is_step: bool,
+    /// That of all the steps, if this is the first.
+    pub work: Option<Work>,
 }
 
 /// What a plan does with a name.
@@ -100,36 +107,52 @@ pub struct Removal {
 impl Pair<'_> {
     /// Lists both sides, and decides on each name. It changes neither side.
     pub async fn plan(&mut self) -> Result<Plan> {
-        let mut plan = match Box::pin(self.plan_by_shortcut()).await? {
-            Some(plan) => plan,
-            None => self.plan_whole().await?,
-        };
-        let holds_any = plan.changes().next().is_some();
-        if plan.lacks_a_file && holds_any && plan.doubt.is_none() {
-            plan.hold_all();
-            plan.errors.push(Waits.into());
+        self.steps = None;
+        match Box::pin(self.plan_by_shortcut(Haste::IfQuicker)).await? {
+            Some(plan) => Ok(plan.held_if_lacking()),
+            None => self.plan_whole().await,
         }
-        Ok(plan)
     }
 
-    async fn plan_whole(&mut self) -> Result<Plan> {
-        self.record.get_mut().read_all()?;
+    pub(super) async fn plan_whole(&mut self) -> Result<Plan> {
+        let plan = self.plan_of_up_to(usize::MAX).await?;
+        Ok(plan.expect("no folder has more names").held_if_lacking())
+    }
+
+    /// `None` if either side has over `most` names.
+    pub(super) async fn plan_of_up_to(&mut self, most: usize) -> Result<Option<Plan>> {
+        let mut tries = 1;
+        loop {
+            match self.list_and_plan(most).await {
+                Err(error) if error.is::<Outdated>() && tries < Outdated::TRIES => tries += 1,
+                plan => return plan,
+            }
+        }
+    }
+
+    async fn list_and_plan(&mut self, most: usize) -> Result<Option<Plan>> {
         self.unlisted_files = 0;
         let trail = RefCell::new(self.begin_trail().await?);
         let (source, destination) =
-            tokio::join!(self.list(&self.source, &trail), self.list(&self.destination, &trail));
+            tokio::join!(self.list(true, most, &trail), self.list(false, most, &trail));
+        if [&source, &destination].into_iter().any(|it| it.as_ref().is_err_and(anyhow::Error::is::<TooMany>))
+        {
+            return Ok(None);
+        }
+        self.record.get_mut().read_all()?;
         // A source that is missing is an error, never a reason to delete everything.
         let mut source = source?;
         let destination = match if_found(destination) {
             Err(error) if self.may_add_in_spite_of(&error).await => {
                 self.may_only_add = true;
-                return self.plan_to_add(source, &[]).await;
+                self.fresh_eras().await?;
+                return self.plan_to_add(source, &[]).await.map(Some);
             }
             destination => destination?,
         };
         self.trail = trail.into_inner();
         self.look_again(&mut source, destination.as_ref())?;
-        self.plan_of(source, destination, &Scope::whole(), &[]).await
+        self.plan_of(source, destination, &Scope::whole(), &[]).await.map(Some)
     }
 
     /// Decides on each name in two listings of `scope`, but for the `unready` ones.
@@ -216,20 +239,31 @@ impl Pair<'_> {
         }
     }
 
-    async fn list(&self, side: &Side, trail: &RefCell<Option<Trail>>) -> Result<Listing> {
-        let Options { excludes, follow_links, .. } = &self.options;
+    async fn list(&self, is_source: bool, most: usize, trail: &RefCell<Option<Trail>>) -> Result<Listing> {
+        let Options { excludes, follow_links, keep_going, .. } = &self.options;
+        let side = if is_source { &self.source } else { &self.destination };
+        let needs_a_moment = is_source && !keep_going;
         match (side, &self.top, self.source.remote().or(self.destination.remote())) {
             (Side::Keel(folder), ..) => {
-                let files = self.session.files_in(folder).await?;
+                // The trail's fresh read of each ring has raised the floors.
+                let recency =
+                    if trail.borrow().is_some() { Recency::NEVER_BACKWARD } else { self.session.recency };
+                let session = Session { recency, ..self.session };
+                let files = match needs_a_moment && self.session.can_follow(folder) {
+                    true => session.files_at_one_moment(folder, most).await?,
+                    false => session.files_up_to(folder, most).await?,
+                };
                 trail.borrow_mut().iter_mut().for_each(|trail| trail.note_listed(&files));
                 Ok(Listing::of_stored(files, folder, excludes))
             }
-            (_, Some(top), Some(in_keel)) => Listing::of_local(
-                top,
-                &in_keel.address,
-                excludes,
-                *follow_links && self.source.remote().is_none(),
-            ),
+            (_, Some(top), Some(in_keel)) => {
+                let follows_links = *follow_links && is_source;
+                let folder = LocalFolder { path: top, in_keel: &in_keel.address, excludes, follows_links };
+                match needs_a_moment {
+                    true => Listing::of_one_moment_up_to(self.began, folder, most),
+                    false => Listing::of_local_up_to(top, &in_keel.address, excludes, follows_links, most),
+                }
+            }
             _ => unreachable!("one side of a sync is in Keel"),
         }
     }
@@ -276,6 +310,9 @@ impl Plan {
         self.excluded.extend(&destination.excluded);
         source.spare(&self.excluded.secrets);
         destination.spare(&self.excluded.secrets);
+        let later = std::mem::take(&mut source.later);
+        source.spare(&later);
+        destination.spare(&later);
         self.asides = std::mem::take(&mut destination.asides);
         let local = if is_source_local { source } else { destination };
         (self.disks, self.outward_links) = (local.disks.clone(), std::mem::take(&mut local.outward_links));
@@ -334,6 +371,15 @@ impl Plan {
             }
         }
         false
+    }
+
+    pub(super) fn held_if_lacking(mut self) -> Self {
+        let holds_any = self.changes().next().is_some();
+        if self.lacks_a_file && holds_any && self.doubt.is_none() {
+            self.hold_all();
+            self.errors.push(Waits.into());
+        }
+        self
     }
 
     /// Takes every change out of the plan.
@@ -536,14 +582,6 @@ fn changed_files(source: &Listing, record: &Record) -> Vec<(String, Option<Box<E
         Some(last) if entry.looks_like(&last.source) => None,
         Some(_) => Some((name.clone(), Some(Box::new(entry.clone())))),
     }))
-}
-
-/// `None` if the folder is missing.
-pub fn if_found<T>(listed: Result<T>) -> Result<Option<T>> {
-    match listed {
-        Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound(_))) => Ok(None),
-        listed => listed.map(Some),
-    }
 }
 
 /// Leaves out the top folder's attributes where they must not be copied. An existing top keeps its permissions,

@@ -7,23 +7,24 @@ use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Class, Error, Feed, LeftBehind, Lister, Pick, Recency};
+use keel_client::{Class, Error, Feed, Lister, Pick, Recency};
 use keel_proof::{Era, Listed, VersionNumber};
 
 use super::plan::AT_ONCE;
-use super::record::Bookmark;
+use super::record::{Agreed, Bookmark};
 use super::survey::Digests;
 use super::watch::view::{View, list_both};
 use super::{Pair, Plan};
+use crate::local::Still;
 use crate::scope::Scope;
-use crate::{Entry, Listing, Remote, Stored};
+use crate::{Entry, Listing, LocalFolder, Remote, Stored};
 
 /// Fewer names than these are listed as quickly as the feed is asked.
 const LEAST_NAMES: usize = 1000;
 
 /// A changed name takes about as long to look up as this many take to list and to judge.
 const LISTED_FOR_A_LOOKUP: usize = 20;
-const MOST_CHANGED: usize = 20_000;
+pub(crate) const MOST_CHANGED: usize = 20_000;
 
 /// How often the names are looked up, if more keep being needed.
 const TRIES: usize = 4;
@@ -39,6 +40,14 @@ pub struct Trail {
     scope: Scope,
 }
 
+/// When the shortcut is taken.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Haste {
+    IfQuicker,
+    /// The bookmark has just been left by [steps](super::steps), and the folder is too large to list.
+    Always,
+}
+
 /// What a survey has found.
 struct Surveyed {
     changed: BTreeSet<String>,
@@ -50,6 +59,21 @@ impl Trail {
     pub fn note_listed(&mut self, files: &[Stored]) {
         let top = &self.top.address;
         self.seen.extend(files.iter().map(|file| (file.address.name_in(top).into(), Some(file.number))));
+    }
+
+    /// Notes a version that was listed, unless the feed has told of a later one.
+    pub fn note(&mut self, name: String, version: Option<VersionNumber>) {
+        self.seen.entry(name).or_insert(version);
+    }
+
+    /// Whether a bookmark could have all its names.
+    pub fn is_short(&self) -> bool {
+        self.seen.len() < MOST_CHANGED
+    }
+
+    /// Each of its names then counts as one that differs.
+    pub fn without_a_scope(self) -> Self {
+        Self { scope: Scope::default(), ..self }
     }
 
     /// Reads a round of the feed, and returns the names in it. `None` if there are over `most`, or the cursor is void.
@@ -73,8 +97,7 @@ impl Pair<'_> {
     /// The side in Keel, if it has a feed that tells all that a fresh listing would, and the other side is local.
     fn followable(&self) -> Option<Remote> {
         let folder = self.top.as_ref().and(self.source.remote().or(self.destination.remote()))?;
-        let is_present = !folder.address.is_earlier() && LeftBehind::parse(&folder.address.project).is_none();
-        (is_present && self.session.recency == Recency::Fresh).then(|| folder.join(""))
+        self.session.can_follow(folder).then(|| folder.join(""))
     }
 
     /// ⚠ Call it before Keel is listed, so that each save is in the listing or in the feed.
@@ -98,15 +121,10 @@ impl Pair<'_> {
             return None;
         }
         if has_saved {
-            trail.feed.begin_round(false);
-            trail.news(usize::MAX).await.ok()??;
-            self.session.remember().ok()?;
+            self.follow_own_saves(&mut trail).await?;
         }
         let record = self.record.borrow();
-        let recorded = |name: &str| {
-            let last = record.get(name)?;
-            if self.source.remote().is_some() { last.source.version } else { last.destination.version }
-        };
+        let recorded = |name: &str| self.version_in_keel(record.get(name)?);
         let seen = |name: &str| trail.seen.get(name).copied().flatten();
         let names = trail.seen.keys().chain(record.names());
         let others = names.filter(|name| !trail.scope.has(name) || seen(name) != recorded(name));
@@ -117,16 +135,41 @@ impl Pair<'_> {
         record.set_bookmark(&Bookmark { cursor: trail.feed.cursor(), eras: trail.eras, others }).ok()
     }
 
+    /// Call it after a step. It drops the names that are now as recorded. `None` if no bookmark can be left.
+    pub(super) async fn shorten(&self, trail: &mut Trail) -> Option<()> {
+        if self.destination.remote().is_some() {
+            self.follow_own_saves(trail).await?;
+        }
+        let record = self.record.borrow();
+        trail
+            .seen
+            .retain(|name, seen| record.get(name).is_none_or(|last| self.version_in_keel(last) != *seen));
+        trail.is_short().then_some(())
+    }
+
+    async fn follow_own_saves(&self, trail: &mut Trail) -> Option<()> {
+        trail.feed.begin_round(false);
+        trail.news(usize::MAX).await.ok()??;
+        self.session.remember().ok()
+    }
+
+    fn version_in_keel(&self, last: Agreed) -> Option<VersionNumber> {
+        if self.source.remote().is_some() { last.source.version } else { last.destination.version }
+    }
+
     /// `None` if the whole folder must be listed.
-    pub(super) async fn plan_by_shortcut(&mut self) -> Result<Option<Plan>> {
-        let bookmark = self.record.get_mut().bookmark().filter(|_| !self.options.checksum);
+    pub(super) async fn plan_by_shortcut(&mut self, haste: Haste) -> Result<Option<Plan>> {
+        let bookmark =
+            self.record.get_mut().bookmark().filter(|_| haste == Haste::Always || !self.options.checksum);
         let Some((top, Bookmark { cursor, eras, others })) = self.followable().zip(bookmark) else {
             return Ok(None);
         };
         let Ok(feed) = Feed::resume(self.session.user, top.key(), &cursor) else { return Ok(None) };
-        let Some(Surveyed { mut changed, files, findings }) = self.survey(&top) else { return Ok(None) };
+        let Some(Surveyed { mut changed, files, findings }) = self.survey(&top, haste) else {
+            return Ok(None);
+        };
         let mut trail = Trail { top, feed, eras, seen: BTreeMap::new(), scope: Scope::default() };
-        let most = most_changed(files);
+        let most = most_changed(files, haste);
         let news = match trail.news(most).await {
             Ok(Some(news)) => news,
             Err(error) if error.class() == Class::Unavailable => {
@@ -150,13 +193,20 @@ impl Pair<'_> {
             return Ok(None);
         }
         changed.iter().chain(&excluded.secrets).for_each(|name| trail.scope.add_with_companions(name));
-        let Some((source, destination)) = self.list_scope(&mut trail).await? else { return Ok(None) };
+        let Some((mut source, mut destination)) = self.list_one_moment(&mut trail, haste).await? else {
+            return Ok(None);
+        };
         // A version that no file has keeps those names among the bookmark's others.
         trail.seen.extend(unlisted.into_iter().map(|name| (name, Some(VersionNumber(u64::MAX)))));
         if self.record.get_mut().read_some(|name| trail.scope.has(name)).is_err() {
             return Ok(None);
         }
-        let local = if self.source.remote().is_none() { &source } else { &destination };
+        let local = if self.source.remote().is_none() { &mut source } else { &mut destination };
+        let Listing { mut unstorable, drafts, asides, .. } = findings;
+        let found = BTreeSet::from_iter(local.unstorable.iter().map(|it| it.name.clone()));
+        unstorable.retain(|it| !found.contains(&it.name));
+        local.unstorable.append(&mut unstorable);
+        (local.drafts, local.asides) = (drafts, asides);
         self.unlisted_files =
             files.saturating_sub(local.entries.values().filter(|it| !it.is_folder()).count());
         let mut plan = self.plan_of(source, Some(destination), &trail.scope, &[]).await?;
@@ -166,16 +216,19 @@ impl Pair<'_> {
         Ok(Some(plan))
     }
 
-    /// `None` if much has changed, or anything is unusual.
-    fn survey(&self, in_keel: &Remote) -> Option<Surveyed> {
+    /// `None` if much has changed.
+    fn survey(&self, in_keel: &Remote, haste: Haste) -> Option<Surveyed> {
         let (record, is_upload) = (self.record.borrow(), self.source.remote().is_none());
         // Only a record that has been read whole can be written anew.
-        let digests = Digests::of(&record, is_upload).ok().filter(|it| it.changes <= 2 * it.names())?;
-        let (most, files) = (most_changed(digests.names()), AtomicUsize::new(0));
+        let digests = Digests::of(&record, is_upload).ok();
+        let digests = digests.filter(|it| haste == Haste::Always || it.changes <= 2 * it.names())?;
+        let (most, files) = (most_changed(digests.names(), haste), AtomicUsize::new(0));
         let changed = Mutex::new(BTreeSet::from_iter(record.sent.names().cloned()));
+        let still = self.still(in_keel)?;
         let look = |name: &str, entry: &Entry, disk| {
             files.fetch_add(usize::from(!entry.is_folder()), Ordering::Relaxed);
-            if digests.sees_as_recorded(name, entry, disk) {
+            let is_recent = is_upload && still.is_recent(entry);
+            if digests.sees_as_recorded(name, entry, disk) && !is_recent {
                 return true;
             }
             let mut changed = changed.lock().unwrap_or_else(PoisonError::into_inner);
@@ -194,13 +247,44 @@ impl Pair<'_> {
             };
             record.each_change(note_gone).ok()?;
         }
-        let is_usual =
-            findings.unstorable.is_empty() && findings.drafts.is_empty() && findings.asides.is_empty();
-        (is_usual && changed.len() <= most).then_some(Surveyed {
-            changed,
-            files: files.into_inner(),
-            findings,
-        })
+        (changed.len() <= most).then_some(Surveyed { changed, files: files.into_inner(), findings })
+    }
+
+    fn still<'a>(&'a self, in_keel: &'a Remote) -> Option<Still<'a>> {
+        let (excludes, follows_links) = (&self.options.excludes, self.options.follow_links);
+        let folder =
+            LocalFolder { path: self.top.as_ref()?, in_keel: &in_keel.address, excludes, follows_links };
+        Some(Still::new(self.began, folder))
+    }
+
+    /// As [`Self::list_scope`]. A local source is surveyed again until that has shown [one moment](Still).
+    async fn list_one_moment(&self, trail: &mut Trail, haste: Haste) -> Result<Option<(Listing, Listing)>> {
+        let top = trail.top.clone();
+        let Some(mut still) = self.still(&top) else { return Ok(None) };
+        let mut latest_news = BTreeSet::new();
+        let mut earlier_scope = Scope::default();
+        loop {
+            let listed = self.list_scope(trail).await?;
+            if self.source.remote().is_some() || self.options.keep_going {
+                return Ok(listed);
+            }
+            let Some((source, destination)) = listed else { return Ok(None) };
+            if let Some(mut source) = still.take(source)? {
+                // No earlier reading had these, so nothing shows whether they went before the moment.
+                latest_news.retain(|name: &String| !source.has_name(name.trim_end_matches('/')));
+                source.later.append(&mut latest_news);
+                source.later.extend(source.born_later.extract_if(.., |name| !earlier_scope.has(name)));
+                return Ok(Some((source, destination)));
+            }
+            let Some(surveyed) = self.survey(&trail.top, haste) else {
+                return Ok(None);
+            };
+            earlier_scope = trail.scope.clone();
+            latest_news =
+                BTreeSet::from_iter(surveyed.changed.iter().filter(|it| !trail.scope.has(it)).cloned());
+            let names = surveyed.changed.iter().chain(&surveyed.findings.excluded.secrets);
+            names.chain(&still.swept).for_each(|name| trail.scope.add_with_companions(name));
+        }
     }
 
     /// Lists the trail's scope on both sides, and widens it as far as that needs.
@@ -274,6 +358,9 @@ impl Pair<'_> {
     }
 }
 
-fn most_changed(names: usize) -> usize {
-    MOST_CHANGED.min(names / LISTED_FOR_A_LOOKUP)
+fn most_changed(names: usize, haste: Haste) -> usize {
+    match haste {
+        Haste::IfQuicker => MOST_CHANGED.min(names / LISTED_FOR_A_LOOKUP),
+        Haste::Always => MOST_CHANGED,
+    }
 }

@@ -145,7 +145,7 @@ fn to_tree(pins: &mut Pins) {
             pages: Vec::new(),
         })),
         ToReads::Keep(TAG, Box::new(proven_order().order)),
-        ToReads::GetKept(TAG, TIME),
+        ToReads::GetKept(TAG, TIME, delegation),
         ToReads::Carry { reply_to: REPLY_TO, update: update() },
         ToReads::Carried(TAG, carried_vote()),
         ToReads::Countersign { ring, lookup },

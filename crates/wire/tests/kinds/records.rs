@@ -270,6 +270,15 @@ fn requests(pins: &mut Pins) {
         Query::OwnProjects(key()),
         Query::GrantsOf(key(), USER),
         Query::Leases(key()),
+        Query::LatestForLink(key(), USER),
+        Query::ListForLink {
+            prefix: key(),
+            from: "from".into(),
+            delimiter: Some("/".into()),
+            limit: 9,
+            moment: None,
+            link: USER,
+        },
     ]);
     pins.structure(keel_proof::state::Loss {
         era: keel_proof::Era(3),
@@ -321,6 +330,7 @@ fn snapshots(pins: &mut Pins) {
         ChoreKind::EndIdlePublications,
         ChoreKind::MoveOldDeletes(folder()),
         ChoreKind::DropOldLeases(keel_proof::state::LeaseWalk::below("")),
+        ChoreKind::LowerRecoveryKeys(keel_proof::state::KeyringWalk::from_the_end()),
     ]);
     pins.structure(Citation {
         founding: founding(),

@@ -169,11 +169,17 @@ impl Keyring {
     pub fn open(profile: &Profile, user: User, files: &[PathBuf]) -> Result<Self> {
         let (directory, folder) = (user.client().directory(), profile.folder().join(FOLDER));
         let signer_files = SignerFiles::new(profile, files);
-        Ok(Self { keys: keys_of(profile, files)?, directory, folder, signer_files, user })
+        let mut keyring = Self { keys: keys_of(profile, files)?, directory, folder, signer_files, user };
+        keyring.refresh();
+        Ok(keyring)
     }
 
+    /// The command reads the catalog as an administrator if it can, since the profile's key need not be enrolled.
     pub fn refresh(&mut self) {
         self.directory = self.user.client().directory();
+        if let Some(administrator) = self.administrator() {
+            self.user.read_catalog_as(administrator);
+        }
     }
 
     /// One of the available keys that belongs to an administrator.

@@ -27,6 +27,9 @@ pub struct Batch<'a> {
     user_ctx: &'a UserCtx,
     /// The successes since the last summary.
     lines: Vec<Line>,
+    /// The successes that need no line.
+    more_folders: usize,
+    more_files: usize,
     /// The jobs since the last summary that failed, or were never started.
     undone: usize,
     errors: Vec<anyhow::Error>,
@@ -34,7 +37,7 @@ pub struct Batch<'a> {
 
 impl<'a> Batch<'a> {
     pub fn new(user_ctx: &'a UserCtx) -> Self {
-        Self { user_ctx, lines: Vec::new(), undone: 0, errors: Vec::new() }
+        Self { user_ctx, lines: Vec::new(), more_folders: 0, more_files: 0, undone: 0, errors: Vec::new() }
     }
 
     /// Counts jobs whose errors are added apart, or that were never started.
@@ -53,9 +56,22 @@ impl<'a> Batch<'a> {
         }
     }
 
+    /// Counts a success. Text shows only a count of several files or folders, so it needs only the first one's line.
+    pub fn add_done(&mut self, is_of_folder: bool, line: impl FnOnce() -> Line) {
+        if self.user_ctx.json || self.lines.iter().all(|line| line.is_of_folder() != is_of_folder) {
+            self.lines.push(line());
+        } else if is_of_folder {
+            self.more_folders += 1;
+        } else {
+            self.more_files += 1;
+        }
+    }
+
     /// Counts what became of a plan. If that could not be recorded, showing it says so.
     pub fn add_report(&mut self, report: Report, line: impl Fn(Done) -> Line) {
-        self.lines.extend(report.done.into_iter().map(line));
+        for done in report.done {
+            self.add_done(done.step.path.is_empty() || done.step.path.ends_with('/'), || line(done));
+        }
         self.undone += report.not_begun.len();
         for failure in report.failed {
             self.undone += failure.steps.len().max(1);
@@ -82,17 +98,26 @@ impl<'a> Batch<'a> {
         !self.errors.is_empty()
     }
 
+    /// Shows the lines so far, if they are JSON, so that they need not be kept.
+    pub fn show_json(&mut self) {
+        if self.user_ctx.json {
+            self.errors.extend(self.user_ctx.show(std::mem::take(&mut self.lines)).err());
+        }
+    }
+
     /// Shows the results since the last summary. `did` is its verb, as in "copied 3 of 3 files".
     pub fn summarize(&mut self, did: &str) {
         let (mut lines, undone) = (std::mem::take(&mut self.lines), std::mem::take(&mut self.undone));
         if !self.user_ctx.json {
             let (folders, files): (Vec<_>, Vec<_>) = lines.into_iter().partition(Line::is_of_folder);
+            let all_folders = folders.len() + std::mem::take(&mut self.more_folders);
+            let all_files = files.len() + std::mem::take(&mut self.more_files);
             let summary = |text| vec![Line { text, json: ().into() }];
-            lines = match files.len() + undone {
-                0 if folders.len() > 1 => summary(format!("{did} {} folders", folders.len())),
+            lines = match all_files + undone {
+                0 if all_folders > 1 => summary(format!("{did} {all_folders} folders")),
                 0 => folders,
                 1 => files,
-                total => summary(format!("{did} {} of {total} files", files.len())),
+                total => summary(format!("{did} {all_files} of {total} files")),
             };
         }
         self.errors.extend(self.user_ctx.show(lines).err());

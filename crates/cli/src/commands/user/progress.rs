@@ -41,7 +41,11 @@ pub struct Progress {
 
 impl Progress {
     pub fn of(sizes: impl ExactSizeIterator<Item = u64>) -> Self {
-        Self { files: sizes.len() as u64, bytes: sizes.fold(0, u64::saturating_add), done: Cell::new(0) }
+        Self::of_all(sizes.len() as u64, sizes.fold(0, u64::saturating_add))
+    }
+
+    pub fn of_all(files: u64, bytes: u64) -> Self {
+        Self { files, bytes, done: Cell::new(0) }
     }
 
     pub fn count_one(&self) {

@@ -2,6 +2,7 @@
 
 mod confirm;
 mod decrypt;
+mod uploads;
 
 use std::path::PathBuf;
 
@@ -34,6 +35,7 @@ pub enum Command {
     },
     Confirm(confirm::Confirm),
     Set(settings::Set),
+    AbortUploads(uploads::AbortUploads),
     Rm(removal::Remove),
     Restore(removal::Restore),
     Accept(private::Accept),
@@ -117,6 +119,7 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
         Command::Members { name } => share::members(user_ctx, name).await,
         Command::Confirm(args) => confirm::run(user_ctx, args).await,
         Command::Set(args) => settings::set(user_ctx, args).await,
+        Command::AbortUploads(args) => uploads::abort(user_ctx, args).await,
         Command::Rm(args) => removal::remove(user_ctx, args).await,
         Command::Restore(args) => removal::restore(user_ctx, args).await,
         Command::Decrypt { file } => decrypt::run(user_ctx, file).await,

@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use keel_client::{Class, Error, Publication, Recency, User};
+use keel_client::{Class, Error, Publication, Recency, Timestamp, User};
 use keel_proof::limits::PUBLISHED_CHANGES;
 use keel_proof::{Condition, Metadata, Refusal};
-use keel_sync::{Entry, Listing, LocalPath, Remote, Session, Source, upload};
+use keel_sync::{Entry, Listing, LocalFolder, LocalPath, Outdated, Remote, Session, Source, upload};
 use serde_json::json;
 
 use super::address::Address;
@@ -44,10 +44,27 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         return usage(format!("{} is no local folder", LocalPath::top(&args.folder)));
     }
     args.consent.to_save(user_ctx, [], &args.destination).await?;
+    let began = keel_net::now().into();
+    for _ in 1..Outdated::TRIES {
+        match try_once(user_ctx, args, began).await {
+            Err(error) if error.is::<Outdated>() => {}
+            result => return result,
+        }
+    }
+    try_once(user_ctx, args, began).await
+}
+
+async fn try_once(user_ctx: &UserCtx, args: &Args, began: Timestamp) -> Result<()> {
     let (to, excludes) =
         (user_ctx.remote_to_save(&args.destination).await?.join(""), args.picking.excludes()?);
     let top = LocalPath::anchored(&args.folder)?;
-    let mut local = Listing::of_local(&top, &to.address, &excludes, args.picking.follow_links)?;
+    let folder = LocalFolder {
+        path: &top,
+        in_keel: &to.address,
+        excludes: &excludes,
+        follows_links: args.picking.follow_links,
+    };
+    let mut local = Listing::of_one_moment(began, folder).context("nothing was published")?;
     if let Some(unstorable) = local.unstorable.pop() {
         return Err(unstorable).context("nothing was published");
     }
@@ -77,6 +94,7 @@ async fn publish(
         old => old?,
     };
     old.spare(&local.excluded.secrets);
+    old.spare(&local.later);
     local.look_again(top, (&to.address, &old), args.picking.follow_links)?;
     for (name, stray) in old.entries.iter().filter(|(name, _)| !local.entries.contains_key(*name)) {
         local
@@ -102,8 +120,9 @@ async fn publish(
     let deleted = changes.iter().filter(|it| is_file(&it.first) && it.second.is_none()).count();
     ask_before_replacing(user_ctx, args, to, &changes, had, files).await?;
 
-    stage(user_ctx, &publication.stager(), changes, to).await?;
-    let outcome = publication.publish(count).await.map_err(|error| match error {
+    let stager = publication.stager();
+    let published = publication.stage_and_publish(count, stage(user_ctx, &stager, changes, to)).await?;
+    let outcome = published.map_err(|error| match error {
         Error::Unknown { report, .. } => Reworded {
             why: format!("either all of it is published or none, and it is not known which; run the command again: {report}"),
             class: Class::Unavailable,

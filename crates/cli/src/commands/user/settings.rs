@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use keel::{Certified, Project, plan};
+use keel::{Certified, ErrorKind, Project, UnfinishedUpload, plan};
 use keel_admin::Operator;
 use keel_proof::{Era, Ledger, ProjectId, Setting, Settings, Takeover, Time, Versioning};
 use serde_json::json;
@@ -66,10 +66,21 @@ async fn losses_of(
         .then(|| survey.losses(project))
 }
 
+async fn uploads_of(project: &Project, parts: &[Certified<Ledger>]) -> Result<Vec<UnfinishedUpload>> {
+    if parts.iter().all(|part| part.upload_records == 0) {
+        return Ok(Vec::new());
+    }
+    match project.unfinished_uploads().await {
+        // An administrator may read a ledger, and no names.
+        Err(error) if error.kind() == ErrorKind::Denied => Ok(Vec::new()),
+        uploads => Ok(uploads?),
+    }
+}
+
 async fn report(user_ctx: &UserCtx, project: &Project) -> Result<()> {
     let name = project.name();
     let (parts, takeovers) = tokio::try_join!(project.ledgers(), project.takeovers())?;
-    let mut line = line(name, &parts);
+    let mut line = line(name, &parts, &uploads_of(project, &parts).await?);
     let owners = user_ctx.keel.identities(takeovers.iter().map(|takeover| takeover.owner).collect()).await;
     let describe = |Takeover { owner, time, .. }: &Takeover| {
         let who = &owners[owner];
@@ -125,8 +136,10 @@ fn whole(parts: &[Certified<Ledger>]) -> Ledger {
 }
 
 /// `parts` has a ledger for each of the project's rings.
-fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
+fn line(name: &str, parts: &[Certified<Ledger>], uploads: &[UnfinishedUpload]) -> Line {
     let Ledger { settings, cap, files, live_bytes, old_versions, old_bytes, snapshots, .. } = whole(parts);
+    let upload_bytes = uploads.iter().map(|upload| upload.bytes).sum();
+    let live_bytes = live_bytes.saturating_sub(upload_bytes);
     let (record_bytes, shared_bytes) = (whole(parts).records.counted(), whole(parts).shared_bytes);
     let Settings { keep_seconds, keep_versions, quota, versioning, split_by_name, .. } = settings;
     let versioning = match versioning {
@@ -156,6 +169,11 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
         ("S3 versioning", versioning.into()),
         ("split by name", if split_by_name { "yes" } else { "no" }.into()),
     ];
+    if let Some(oldest) = uploads.iter().map(UnfinishedUpload::begun).min() {
+        let (amount, oldest) =
+            (show::amount(uploads.len() as u64, "S3 upload", upload_bytes), show::date(oldest));
+        rows.insert(2, ("unfinished", format!("{amount}, since {oldest}; see `keel project abort-uploads`")));
+    }
     if record_bytes > 0 {
         rows.insert(2, ("names", format!("{} of names and metadata", show::size(record_bytes))));
     }
@@ -201,7 +219,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
         "record_bytes": record_bytes, "shared_bytes": shared_bytes, "used_bytes": whole(parts).bytes(),
         "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "cap": cap.bytes, "room": room,
         "versioning": versioning, "split_by_name": split_by_name, "in_step": in_step && caps_agree, "frozen": frozen,
-        "settling": is_settling,
+        "settling": is_settling, "uploads": uploads.len(), "upload_bytes": upload_bytes,
     });
     Line { text: show::table(&rows), json }
 }

@@ -5,7 +5,8 @@ mod watching;
 use std::time::Duration;
 
 use anyhow::Result;
-use keel_sync::{Change, Kept, Options, Pair, Plan, Report, Side, Watch};
+use futures_util::FutureExt;
+use keel_sync::{Change, Kept, Options, Pair, Plan, Side, Watch, Work};
 use serde_json::json;
 
 use super::address::{Place, When};
@@ -92,35 +93,82 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
             user_ctx.remote(folder).await?;
         }
     }
+    let room = require_room(user_ctx, &args.destination);
     if args.watch {
+        room.await?;
         let watch = Watch::begin(pair, args.every, args.scan_every).await?;
         return watching::run(user_ctx, watch, &options.excludes, is_upload).await;
     }
-    let mut plan = pair.plan().await?;
+    let plan = async { if args.dry_run { pair.plan().await } else { pair.plan_step().await } };
+    let ((), plan) = tokio::try_join!(room, plan.map(Ok))?;
+    let mut plan = plan?;
     user_ctx.remember()?;
     tell_findings(user_ctx, &options.excludes, &plan.excluded, &plan.outward_links, is_upload);
+    if !args.dry_run {
+        return carry_out(user_ctx, pair, plan).await;
+    }
     tell_left_behind(user_ctx, &plan.left_behind);
     if plan.is_idle && plan.errors.is_empty() {
-        let text = format!("nothing to do: {} files are the same", plan.unchanged());
-        user_ctx.show([Line { text, json: json!({ "unchanged": plan.unchanged() }) }])?;
+        user_ctx.show([nothing_to_do(plan.unchanged())])?;
     }
+    user_ctx.show(intentions(&plan))?;
     let mut batch = Batch::new(user_ctx);
-    if args.dry_run {
-        user_ctx.show(intentions(&plan))?;
-        plan.errors.drain(..).for_each(|error| batch.add_error(error));
-        return batch.finish();
-    }
-    let progress = Progress::of(plan.sizes().into_iter());
-    let applying = pair.apply(plan, || progress.count_one());
-    let Report { copied, deleted, errors, kept } = progress.shown_during(user_ctx, applying).await;
-    for (did, step) in [("copied", copied), ("deleted", deleted)] {
-        step.done.into_iter().for_each(|done| batch.add(Ok(line(user_ctx, done))));
-        batch.add_undone(step.undone);
-        batch.summarize(did);
-    }
-    kept.iter().for_each(|kept| tell_kept(user_ctx, kept));
-    errors.into_iter().for_each(|error| batch.add_error(error));
+    plan.errors.drain(..).for_each(|error| batch.add_error(error));
     batch.finish()
+}
+
+/// Applies this plan, and each that follows it.
+async fn carry_out(user_ctx: &UserCtx, mut pair: Pair<'_>, mut plan: Plan) -> Result<()> {
+    let (mut batch, mut deletes) = (Batch::new(user_ctx), Vec::new());
+    let mut progress = Progress::of(std::iter::empty());
+    let mut is_idle = true;
+    let (report, left_behind, unchanged) = loop {
+        match plan.work {
+            Some(Work { names, bytes }) => progress = Progress::of_all(names, bytes),
+            None if plan.is_step => {}
+            None => progress = Progress::of(plan.sizes().into_iter()),
+        }
+        let (left_behind, unchanged) = (std::mem::take(&mut plan.left_behind), plan.unchanged());
+        is_idle &= plan.is_idle && plan.errors.is_empty();
+        let mut report = progress.shown_during(user_ctx, pair.apply(plan, || progress.count_one())).await;
+        report
+            .copied
+            .done
+            .drain(..)
+            .for_each(|done| batch.add_done(done.is_of_folder(), || line(user_ctx, done)));
+        deletes.append(&mut report.deleted.done);
+        report.errors.drain(..).for_each(|error| batch.add_error(error));
+        if report.goes_on {
+            batch.show_json();
+            match pair.plan_step().await {
+                Ok(next) => {
+                    plan = next;
+                    continue;
+                }
+                Err(error) => batch.add_error(error),
+            }
+            is_idle = false;
+        }
+        break (report, left_behind, unchanged);
+    };
+    tell_left_behind(user_ctx, &left_behind);
+    if is_idle {
+        user_ctx.show([nothing_to_do(unchanged)])?;
+    }
+    batch.add_undone(report.copied.undone);
+    batch.summarize("copied");
+    deletes.into_iter().for_each(|done| batch.add_done(done.is_of_folder(), || line(user_ctx, done)));
+    batch.add_undone(report.deleted.undone);
+    batch.summarize("deleted");
+    report.kept.iter().for_each(|kept| tell_kept(user_ctx, kept));
+    batch.finish()
+}
+
+fn nothing_to_do(unchanged: usize) -> Line {
+    Line {
+        text: format!("nothing to do: {unchanged} files are the same"),
+        json: json!({ "unchanged": unchanged }),
+    }
 }
 
 impl Args {
@@ -136,6 +184,7 @@ impl Args {
             trust_links: self.trust_links,
             prune_kept: self.prune_kept,
             excludes: self.picking.excludes()?,
+            step_names: None,
         })
     }
 }
@@ -169,11 +218,16 @@ async fn sides(user_ctx: &UserCtx, args: &Args) -> Result<(Side, Side)> {
         let in_keel = if let Side::Keel(from) = &from { Some(&from.address) } else { None };
         args.consent.to_save(user_ctx, in_keel, to).await?;
     }
-    let to = user_ctx.remote_to_save(to).await?;
-    if user_ctx.recency == keel_client::Recency::Fresh {
-        user_ctx.require_room_for(&to.address).await?;
+    Ok((from, Side::Keel(user_ctx.remote_to_save(to).await?)))
+}
+
+async fn require_room(user_ctx: &UserCtx, destination: &Place) -> Result<()> {
+    match destination {
+        Place::Keel(to) if user_ctx.recency == keel_client::Recency::Fresh => {
+            user_ctx.require_room_for(to).await
+        }
+        _ => Ok(()),
     }
-    Ok((from, Side::Keel(to)))
 }
 
 fn intentions(plan: &Plan) -> impl Iterator<Item = Line> {

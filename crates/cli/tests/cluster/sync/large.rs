@@ -92,6 +92,86 @@ fn whoever_may_only_add_syncs_by_her_record() {
     assert_eq!(owner.run("cat keel://demo/raw/run/one"), "6\n");
 }
 
+/// GS8a. A kill can come between the note of a request and its sending, or before the answer.
+#[test]
+fn a_sync_that_may_only_add_replaces_no_file_but_its_own_after_a_kill() {
+    let cluster = Cluster::start();
+    let owner = Shell::new(&cluster);
+    let guest = Shell::stranger(&cluster);
+    owner.run(&format!("share keel://demo/raw {} --right add", guest.profile.key().public()));
+    guest.script("mkdir a b; echo 0 > a/first; keel sync a keel://demo/raw");
+    let lock = guest.script("ls \"$KEEL_HOME\"/syncs/*.lock");
+    let note_as_sent = |name: &str, request: keel_proof::RequestId| {
+        let note = keel_proof::encode(&(name, request, keel_net::now()));
+        let file = std::path::Path::new(lock.trim()).with_extension("sent");
+        std::fs::write(file, [&b"keel sync requests 2\n"[..], &note].concat()).unwrap();
+    };
+    guest.script("echo b | tee b/log > b/own; keel sync b keel://demo/raw");
+
+    let request = owner.json("stat keel://demo/raw/own", "request")[0].as_str().unwrap().parse().unwrap();
+    note_as_sent("own", keel_proof::RequestId(request));
+    guest.script("echo a > a/own; keel sync a keel://demo/raw");
+    assert_eq!(owner.run("cat keel://demo/raw/own"), "a\n");
+
+    // GV3: that save has applied, and the file has gone back to its recorded bytes.
+    guest.script("echo open | keel cp - keel://demo/raw/first");
+    let request = owner.json("stat keel://demo/raw/first", "request")[0].as_str().unwrap().parse().unwrap();
+    note_as_sent("first", keel_proof::RequestId(request));
+    guest.run("sync a keel://demo/raw");
+    assert_eq!(owner.run("cat keel://demo/raw/first"), "0\n");
+    assert_eq!(guest.run("sync a keel://demo/raw"), "nothing to do: 2 files are the same\n");
+
+    note_as_sent("log", keel_proof::RequestId(keel_net::entropy()));
+    guest.script("echo a > a/log");
+    guest.fails("sync a keel://demo/raw", 4, "conflict");
+    assert_eq!(owner.run("cat keel://demo/raw/log"), "b\n");
+}
+
+/// GV1. Without `done`, the database is the only job of its pass.
+#[test]
+fn whoever_may_only_add_empties_the_log_that_her_database_has_lost() {
+    let cluster = Cluster::start();
+    let owner = Shell::new(&cluster);
+    let guest = Shell::stranger(&cluster);
+    owner.run(&format!("share keel://demo/raw {} --right add", guest.profile.key().public()));
+    let write = "db() { printf 'SQLite format 3\\000%0496d' $1 > r.db; }";
+    for (folder, send) in [
+        ("synced", "keel sync . keel://demo/raw/synced"),
+        ("copied", "keel cp -r ../copied keel://demo/raw/copied --yes"),
+        ("split", "keel sync . keel://demo/raw/split"),
+        ("alone", "keel cp r.db* keel://demo/raw/alone/"),
+    ] {
+        let step = |change: &str| {
+            guest.script(&format!("{write}; mkdir -p {folder}; cd {folder}; {change}; {send}"))
+        };
+        let stored = |name: &str| owner.run(&format!("cat keel://demo/raw/{folder}/{name}"));
+        if folder == "split" {
+            owner.run("admin split --at demo/raw/split/r.db-shm --yes");
+        }
+        step("db 1; echo one > r.db-wal");
+        step("db 2; rm r.db-wal");
+        assert!(stored("r.db").ends_with('2'));
+        assert_eq!(stored("r.db-wal"), "", "{folder}");
+        step("db 3; echo three | tee r.db-wal > r.db-journal");
+        assert_eq!(stored("r.db-wal"), "three\n");
+        step("rm r.db-journal");
+        assert_eq!(stored("r.db-journal"), "", "{folder}");
+        step("db 4; rm r.db-wal; touch done");
+        assert!(stored("r.db").ends_with('4'));
+        assert_eq!(stored("r.db-wal"), "", "{folder}");
+    }
+    assert_eq!(guest.run("sync synced keel://demo/raw/synced"), "nothing to do: 2 files are the same\n");
+
+    // Neither another's log nor an excluded one is emptied, and so the database stays.
+    owner.script("echo theirs | keel cp - keel://demo/raw/synced/r.db-wal");
+    guest.script(&format!("{write}; cd synced; db 5"));
+    guest.fails("sync synced keel://demo/raw/synced", 4, "conflict");
+    guest.fails("sync --exclude r.db-wal synced keel://demo/raw/synced", 4, "go together");
+    guest.fails("cp synced/r.db keel://demo/raw/synced/", 6, "");
+    guest.script("! keel cp - keel://demo/raw/synced/r.db < synced/r.db");
+    assert!(owner.run("cat keel://demo/raw/synced/r.db").ends_with('4'));
+}
+
 // Known issue GS9.
 #[test]
 #[should_panic(expected = "her uploads have stopped")]

@@ -94,6 +94,41 @@ fn what_a_recovery_has_dropped_is_not_deleted_or_replaced_and_is_saved_again() {
         .for_each(|name| assert_eq!(succeeds(&mut una(&cluster, &format!("cat keel://p/w/{name}"))), *name));
 }
 
+/// GV2.
+#[test]
+fn whoever_may_only_add_saves_again_what_a_recovery_has_dropped() {
+    let mut cluster = with_spares();
+    let work = cluster.path("work");
+    let write = |name: &str, text: &str| fs::write(work.join(name), text).unwrap();
+    let mic = |cluster: &Installation, line: &str| cluster.keel("mic", &Vec::from_iter(line.split(' ')));
+    let share = "share keel://p/w/ mic --right add";
+    let sync = "sync work keel://p/w";
+    fs::create_dir(&work).unwrap();
+    ["edited", "kept", "taken"].iter().for_each(|name| write(name, "old"));
+    succeeds(&mut cluster.order(&["invite", "mic"]));
+    succeeds(&mut mic(&cluster, "login mic.invite"));
+    succeeds(&mut una(&cluster, "project create p"));
+    succeeds(&mut una(&cluster, share));
+    succeeds(&mut mic(&cluster, sync));
+    succeeds(&mut una(&cluster, "mv keel://p/w/taken keel://p/archived"));
+    stop_the_survivor(&mut cluster);
+    ["edited", "new"].iter().for_each(|name| write(name, name));
+    succeeds(&mut mic(&cluster, sync));
+    recover(&mut cluster);
+    for line in ["accept-loss", "project confirm p --yes", share] {
+        succeeds(&mut una(&cluster, line));
+    }
+    succeeds(&mut mic(&cluster, "accept-loss"));
+
+    succeeds(&mut mic(&cluster, sync));
+    for name in ["edited", "new"] {
+        assert_eq!(succeeds(&mut una(&cluster, &format!("cat keel://p/w/{name}"))), name);
+    }
+    assert_eq!(succeeds(&mut mic(&cluster, sync)), "nothing to do: 4 files are the same\n");
+    // What the ring has kept gets no new version.
+    succeeds(&mut una(&cluster, "rm --if-version 1 keel://p/w/kept"));
+}
+
 #[test]
 fn neither_equal_bytes_nor_a_later_version_hide_a_dropped_save() {
     let mut cluster = with_spares();

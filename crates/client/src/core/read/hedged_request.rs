@@ -11,7 +11,7 @@
 //! | 2 | past a late server, with tokens that answers have earned ([`Hedges`](keel_machine::Hedges)) |
 //! | 5 | past a late server, after a wait of 150 ms, and then waits that double from 600 ms |
 //! | 4 | at once, past a refusal, a lie or a broken link |
-//! | f+1 | at once, to the nearest members, after the first denial (rule Q9) |
+//! | f+1 | at once, to the nearest members, after the first denial (rule Q9), or from the start (rule Q11) |
 //! | the rest | at the [beats](super::beat), once the route is used up or has refused five times |
 //!
 //! A chunk's first hedge also pings the other servers of the route at the reader's site.
@@ -52,6 +52,11 @@ pub(crate) trait Question: Send {
 
     /// Whether the answer needs a newer state than the site's secondaries are likely to have.
     fn is_for_member(&self) -> bool {
+        false
+    }
+
+    /// Whether only the word of f+1 members can answer it.
+    fn needs_several(&self) -> bool {
         false
     }
 
@@ -130,7 +135,11 @@ impl<Q: Question> Task for HedgedRequest<Q> {
             self.late.push(server);
         }
         let is_first_hedge = self.awaited.is_some() && self.late.len() == 1;
+        let is_first_request = self.timer.is_none();
         self.ask_next(ctx);
+        if is_first_request && self.question.needs_several() {
+            self.ask_enough_members(ctx);
+        }
         if is_first_hedge && let Some(ping) = self.question.ping(ctx) {
             self.ping_the_site(ctx, &ping);
         }

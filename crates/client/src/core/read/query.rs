@@ -234,8 +234,12 @@ impl Read {
         if countersigned.signatures.iter().any(|(signer, _)| committee.member(*signer).is_err()) {
             return Err(ServerError::Retired);
         }
+        let check = |query: &Query| {
+            ctx.cluster_view.verifier().countersigned(committee, header, query, countersigned)
+        };
+        // Rule W29. The result is the same, unless this very reader is a link.
         let value =
-            ctx.cluster_view.verifier().countersigned(committee, header, &self.query, countersigned)?;
+            check(&self.query).or_else(|why| check(&self.query.for_link(self.session.user()).ok_or(why)?))?;
         let past = Past::new(header, &answer.proof.0)?;
         let age = age_of(ctx, header, is_fresh);
         Ok((Certified { value, certificate, proof: Proof::default(), age, server }, past, is_fresh))
@@ -455,6 +459,10 @@ impl Question for Read {
         self.is_for_member
     }
 
+    fn needs_several(&self) -> bool {
+        matches!(self.query, Query::OwnProjects(_))
+    }
+
     /// Only the first server may hold a watcher's read, and only if there is time to try others.
     fn hold(&mut self, ctx: &Ctx) -> Duration {
         let Query::Feed(query) = &mut self.query else { return Duration::ZERO };
@@ -469,7 +477,7 @@ impl Question for Read {
         let marks = self.floors.iter().take(MOST_MARKS).map(|floor| floor.mark).collect();
         Message::Reads(ToReads::Read(Box::new(reads::Read {
             tag: ctx.tag,
-            delegation: self.session.delegation(),
+            delegation: self.session.delegation_in(self.query.project()),
             ring: self.ring,
             epoch: ctx.cluster_view.rings[&self.ring].epoch_to_name(),
             floor: reads::Floor { marks, ..self.least() },

@@ -74,7 +74,7 @@ impl Introductions {
     }
 
     /// Notes an answer. It is not verified, since it only decides when to ask the same server again.
-    /// Anyone may read the catalog, so its answer shows nothing.
+    /// Any key gets an answer from the catalog, so that shows nothing.
     pub fn hear(&mut self, from: ServerId, reply: &Reply) {
         if let Reply::Answer { answer, .. } = reply
             && answer.certificate.header.ring != RingId::CATALOG

@@ -11,6 +11,7 @@ use keel_machine::Instant;
 use keel_proof::{ProjectId, PublicKey};
 use keel_wire::Tag;
 
+use super::ramp::Ramp;
 use super::words::{Limit, Verdict};
 
 /// The most that is open, whatever the rate. The content is half of what a connection queues before it drops messages.
@@ -19,6 +20,9 @@ const MOST_BYTES: usize = 32 << 20;
 
 /// A line may have open what its rate sends in the network's time and this much more, and may send a fifth of that at once.
 const ROUND: Duration = Duration::from_millis(500);
+
+/// A line that sends less than its rate saves up to this weight. Its updates come at random times, and some close together.
+const MOST_SAVED: f64 = 2.0 * ENTRY_WEIGHT as f64;
 
 pub(crate) type Sender = (ProjectId, PublicKey);
 
@@ -37,6 +41,8 @@ pub(crate) struct Turns {
     used: BTreeSet<ProjectId>,
     /// The time that each user's open updates took of her rates.
     open_time: BTreeMap<PublicKey, Duration>,
+    /// Only a gateway has one.
+    ramp: Option<Ramp>,
     /// What a save costs on the network.
     pub network: Duration,
     pub last_outcome: Option<Instant>,
@@ -111,6 +117,9 @@ impl Turns {
                     place.time = Duration::from_secs_f64(place.weight as f64 / limit.weight_per_s);
                     *self.open_time.entry(sender.1).or_default() += place.time;
                 }
+                if let Some(ramp) = &mut self.ramp {
+                    ramp.on_sent(now, self.open, self.network);
+                }
                 self.open += 1;
                 self.open_bytes += place.bytes;
                 self.look_at(sender, now);
@@ -123,7 +132,19 @@ impl Turns {
     /// When [`Self::next`] may next give an update, unless one ends first.
     pub fn deadline(&self) -> Option<Instant> {
         let has_room = self.open < MOST_UPDATES && self.open_bytes < MOST_BYTES;
+        let has_room = has_room && self.ramp.as_ref().is_none_or(|ramp| ramp.has_room(self.open));
         self.due.first().filter(|_| has_room).map(|((at, _), _)| *at)
+    }
+
+    pub fn act_as_gateway(&mut self) {
+        self.ramp.get_or_insert_default();
+    }
+
+    pub fn on_outcome(&mut self, now: Instant) {
+        self.last_outcome = Some(now);
+        if let Some(ramp) = &mut self.ramp {
+            ramp.on_outcome(now, self.network);
+        }
     }
 
     pub fn end(&mut self, tag: Tag) {
@@ -193,8 +214,12 @@ impl Turns {
         let mut senders = Vec::new();
         for (sender, line) in lines {
             // A crowd hears of a rate all at once, and must not take its turns in step.
-            let first = chance * line.open_weight.min(ENTRY_WEIGHT) as f64;
-            line.ahead = (before.map_or(first, |before| line.ahead(now, before)), now);
+            let first = chance * (line.open_weight + line.waiting_weight).min(ENTRY_WEIGHT) as f64;
+            let ahead = before.map_or(first, |before| line.ahead(now, before));
+            // What a line has saved shrinks with the rate.
+            let kept =
+                before.zip(limit).map_or(1.0, |(old, new)| (new.weight_per_s / old.weight_per_s).min(1.0));
+            line.ahead = (ahead.max(ahead * kept), now);
             senders.push(*sender);
         }
         senders.into_iter().for_each(|sender| self.look_at(sender, now));
@@ -256,7 +281,9 @@ impl Turns {
 
 impl Line {
     fn ahead(&self, now: Instant, limit: Limit) -> f64 {
-        (self.ahead.0 - now.since(self.ahead.1).as_secs_f64() * limit.weight_per_s).max(0.0)
+        // A fifth of a round may go at once in any case.
+        let most_saved = (MOST_SAVED - limit.weight_per_s * (ROUND / 5).as_secs_f64()).max(0.0);
+        (self.ahead.0 - now.since(self.ahead.1).as_secs_f64() * limit.weight_per_s).max(-most_saved)
     }
 
     /// When its next update may go, unless an open one ends or the rate changes first.

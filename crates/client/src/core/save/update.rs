@@ -146,6 +146,7 @@ impl Update {
 
     fn witnesses(&self, ctx: &mut Ctx) -> Vec<ServerId> {
         let nearest = self.untold(ctx);
+        let is_wary = ctx.now.instant < ctx.cluster_view.wary_until;
         let ring = ctx.cluster_view.ring(self.ring);
         let (now, faults) = (ctx.now.instant, ring.committee().faults());
         let bytes = self.signed_update.request().inline_content().map_or(0, |content| content.size);
@@ -153,7 +154,7 @@ impl Update {
         let places = if ring.turns.is_in_doubt(now, project) {
             // A member names a rate only for the updates that it sees, and the leader may be keeping quiet.
             0..faults + 1
-        } else if ring.turns.limit(now, project).is_some() || is_cheap(now, bytes, &ring.turns) {
+        } else if is_wary || ring.turns.limit(now, project).is_some() || is_cheap(now, bytes, &ring.turns) {
             0..faults.max(1)
         } else {
             ring.witnesses.places(now, faults)
@@ -176,8 +177,12 @@ impl Update {
     /// Rule L1: the update is late, so offers it again by its id, and perhaps adds a witness.
     fn retry(&mut self, ctx: &mut Ctx) {
         let now = ctx.now.instant;
+        let witnesses = &mut ctx.cluster_view.ring(self.ring).witnesses;
+        witnesses.on_late(now, self.began);
+        if let Some(until) = witnesses.needs_all_until() {
+            ctx.cluster_view.wary_until = until;
+        }
         let ring = ctx.cluster_view.ring(self.ring);
-        ring.witnesses.on_late(now, self.began);
         self.first_retried.get_or_insert(now);
         // If the delay is on our link or the leader's, more copies only add to it. So no member is added at the
         // first retry if there are f witnesses.
@@ -339,7 +344,7 @@ impl Update {
         let excess = now.since(self.began + self.network);
         ctx.cluster_view.save_slack.observe(excess);
         let ring = ctx.cluster_view.ring(self.ring);
-        ring.turns.last_outcome = Some(now);
+        ring.turns.on_outcome(now);
         self.first_retried.inspect(|at| ring.witnesses.on_outcome(now.since(*at), self.network));
         ring.last_failure = None;
         ring.unpushed.note(now, &outcome.certificate.header);

@@ -7,6 +7,8 @@
 //! Until then it changes its witness, if the first update needed its retry. A slow leader makes updates late whoever the witness
 //! is, and must not drive the client from an honest one to its accomplice.
 //!
+//! A leader may lead several rings, and so may its accomplice. So what one ring has taught holds for all.
+//!
 //! A [cheap](is_cheap) update always has f, so it never waits for a retry.
 
 use std::ops::Range;
@@ -19,7 +21,7 @@ use super::turns::Turns;
 /// The client returns to the nearest member alone once no update has been late for this long.
 const WARY_FOR: Duration = Duration::from_secs(60);
 
-const CHEAP_BYTES: u64 = 3 * 1024;
+const CHEAP_BYTES: u64 = 8 * 1024;
 const MANY_UPDATES: usize = 64;
 
 /// Whether one more copy of an update costs only a few packets, where there is room for them. A client that seldom saves
@@ -54,6 +56,11 @@ impl Witnesses {
     /// An update has its outcome, this long after its first retry. No retry brings one sooner than the `network` allows.
     pub fn on_outcome(&mut self, after_retry: Duration, network: Duration) {
         self.has_failed |= after_retry >= network;
+    }
+
+    /// Until when updates need f witnesses, if two have been late.
+    pub fn needs_all_until(&self) -> Option<Instant> {
+        self.was_late_again.then_some(self.wary_until)
     }
 
     /// The witnesses' places among the members other than the leader, nearest first.

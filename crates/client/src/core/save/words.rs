@@ -12,7 +12,7 @@ use keel_proof::{Committee, ProjectId, RingId, ServerId};
 /// A server's word counts for this long, unless it is repeated.
 const WORD_LASTS: Duration = Duration::from_secs(10);
 
-/// A server's word of a project's rate. Zero withdraws it, and `u32::MAX` says that this project has no limit.
+/// A server's word of a project's rate. Zero withdraws all its words, and `u32::MAX` says that this project has no limit.
 pub(crate) struct Word {
     pub member: ServerId,
     pub project: ProjectId,
@@ -57,7 +57,10 @@ impl Words {
         let speaker = self.0.entry(word.member).or_default();
         let said = Said { weight_per_s: word.weight_per_s, until: now + WORD_LASTS };
         speaker.said.insert((ring, word.project), said);
-        speaker.said.retain(|_, said| said.weight_per_s > 0 && now < said.until);
+        // A server goes on correcting only its last word, and those for the projects that we have saved to in the last 3 s.
+        speaker
+            .said
+            .retain(|_, older| word.weight_per_s > 0 && said.until.since(older.until) < WORD_LASTS / 3);
         let before = std::mem::replace(&mut speaker.highest, speaker.said.values().max().copied());
         let has_changed = before != speaker.highest;
         if speaker.said.is_empty() {

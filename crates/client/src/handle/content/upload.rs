@@ -143,7 +143,7 @@ impl User {
             return Err(PrivacyError::Bypassed.into());
         }
         let is_part = matches!(&op, Op::Call(call) if matches!(call.action, Action::SavePart { .. }));
-        let is_published = matches!(self.mode.as_deref(), Some(crate::handle::Mode::Staging(_)));
+        let is_published = matches!(self.mode.as_deref(), Some(crate::handle::Mode::Staging(..)));
         let op = match start.filter(|_| !is_published && !is_part) {
             Some(start) => op.extending(*start),
             None => op,

@@ -81,7 +81,12 @@ impl User {
     /// For whoever has just told every ring of a revocation: waits until no owner can still go by an earlier review.
     pub async fn outlast_reviews(&self) -> Result<(), Error> {
         let told = keel_net::now();
-        if self.projects(Recency::Fresh).await?.iter().any(|project| project.id.is_private()) {
+        let may_have_private = match self.projects(Recency::Fresh).await {
+            // She has ended her own key.
+            Err(Error::NotEnrolled) => true,
+            projects => projects?.iter().any(|project| project.id.is_private()),
+        };
+        if may_have_private {
             outlast_leases(told).await;
         }
         Ok(())

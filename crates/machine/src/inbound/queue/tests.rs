@@ -46,7 +46,7 @@ fn post(queue: &mut Queue, from: Payer) -> bool {
 fn take_beside(queue: &mut Queue, costly: Option<Account>) -> Vec<Input> {
     let (mut inputs, mut run) =
         (queue.take_own(), Run::giving_clients(2 * crate::inbound::pace::MOST_FOR_CLIENTS));
-    while let Some((payer, message)) = queue.next(Instant(Duration::from_millis(1)), &mut run) {
+    while let Some((payer, message)) = queue.next(Instant(Duration::from_millis(1)), &mut run, |_, _| true) {
         inputs.push(Input::Message(payer.peer, message));
         run.took(Duration::from_micros(if Some(payer.account) == costly { 1000 } else { 10 }));
     }
@@ -138,7 +138,7 @@ fn a_long_pass_takes_in_all_that_arrived_during_the_last() {
     assert!((0..16 * pass_ms).all(|nth| post(&mut queue, server(nth as u32 % 7))));
     assert!((0..5 * pass_ms).all(|nth| post(&mut queue, user(nth as u8 % 40, nth % 40))));
     let mut run = Run::giving_clients(2 * pace.for_clients());
-    while queue.next(Instant::default(), &mut run).is_some() {
+    while queue.next(Instant::default(), &mut run, |_, _| true).is_some() {
         run.took(Duration::from_micros(10));
     }
     assert!(!queue.has_work());
@@ -214,7 +214,7 @@ fn a_read_that_has_outwaited_its_client_is_dropped_and_holds_nothing_up() {
     assert!(post_message(&mut queue, user(1, 1), Message::Reads(ToReads::Read(read)), 0));
     queue.push_gone(link(1));
     let mut run = Run::giving_clients(2 * crate::inbound::pace::MOST_FOR_CLIENTS);
-    assert!(queue.next(Instant(Duration::from_millis(1)), &mut run).is_none());
+    assert!(queue.next(Instant(Duration::from_millis(1)), &mut run, |_, _| true).is_none());
     assert_eq!(run.dropped_reads, 1);
     assert!(matches!(take(&mut queue)[..], [Input::Gone(_)]));
 }
@@ -228,4 +228,19 @@ fn a_client_is_gone_only_after_its_messages() {
     assert!(matches!(take(&mut queue)[..], [Input::Message(..), Input::Message(..)]));
     assert!(matches!(take(&mut queue)[..], [Input::Gone(_)]));
     assert!(take(&mut queue).is_empty());
+}
+
+#[test]
+fn a_line_for_which_the_part_has_no_room_waits_alone_and_its_connection_is_not_read() {
+    let (mut queue, flooder, other) = (Queue::new(0), user(1, 1), user(2, 2));
+    while post(&mut queue, flooder) {}
+    post(&mut queue, other);
+    for expected in [1, 0] {
+        let mut run = Run::giving_clients(Duration::from_millis(1));
+        let has_room = |payer: Payer, _: &Message| payer.peer != flooder.peer;
+        let taken = Vec::from_iter(std::iter::from_fn(|| queue.next(Instant::default(), &mut run, has_room)));
+        assert!(taken.len() == expected && taken.iter().all(|(payer, _)| payer.peer == other.peer));
+        assert!(!queue.has_work() && !post(&mut queue, flooder));
+    }
+    assert_eq!(count_from(&take(&mut queue), flooder), CLIENT_MESSAGES);
 }

@@ -37,7 +37,7 @@ impl Volume {
             self.move_file_provided(rename, &guards).await
         };
         match moved {
-            Err(Error::Conflict | Error::Leased(_) | Error::Posix(Errno::XDEV)) => None,
+            Err(Error::Conflict | Error::Leased(_) | Error::Lapsed | Error::Posix(Errno::XDEV)) => None,
             moved => Some(self.conclude_rename(rename, is_folder, stamp, moved)),
         }
     }
@@ -72,6 +72,10 @@ impl Volume {
         if old_path.ends_with('/') || self.usage().forgets_soon || !is_in_its_ring(old_path) {
             return None;
         }
+        // A locked file needs the lease of its new name first.
+        if state.leased().any(|(_, name)| name == old_path) {
+            return None;
+        }
         // ⚠ A rename that is under way must not come to wait for a folder that it has frozen.
         let may_be_placed = state.frozen.is_empty() && folders.iter().all(|(path, _)| is_in_its_ring(path));
         if !folders.is_empty() && !may_be_placed {
@@ -86,7 +90,7 @@ impl Volume {
     /// `None` if the ring cannot check them.
     fn guards_for(&self, rename: &Rename<'_>, is_folder: bool) -> Option<Vec<Guard>> {
         let Rename { old_path, new_path, .. } = rename.clone();
-        let mut guards = Vec::new();
+        let mut guards = Vec::from_iter(rename.locks(&self.state.lock()).into_iter().map(Guard::Leased));
         if is_folder {
             guards = vec![
                 Guard::Unleased(old_path),
@@ -99,7 +103,7 @@ impl Volume {
 
     /// The latest version at a file's new name. It is a conflict unless the file may replace that with no copy.
     async fn version_to_replace(&self, rename: &Rename<'_>) -> Result<VersionNumber> {
-        let (may_go, _) = self.shown_target(rename);
+        let may_go = self.shown_target(rename).0.map(|it| it.number);
         match self.remote.latest(&rename.new_path).await? {
             (latest, true) if !rename.may_replace || may_go != Some(latest) => Err(Error::Conflict),
             (latest, _) => Ok(latest),

@@ -165,7 +165,7 @@ kinds! {
         Carried(tag, vote),
         ShowLayout(proof),
         Keep(tag, order),
-        GetKept(tag, since),
+        GetKept(tag, since, delegation),
     }
     ToMirror {
         Follow { held, mend, idle, wish },

@@ -113,7 +113,7 @@ impl PartThread {
         admission: &mut Admission,
     ) -> Option<Duration> {
         self.count_pause(now.instant);
-        let next = self.next_input(now.instant);
+        let next = self.next_input(now.instant, machine);
         self.is_busy = self.is_in_a_run || next.is_some();
         if !self.is_busy {
             self.next_step = Some(self.next_tick.max(now.instant)).filter(|_| self.awaits_tick());
@@ -154,7 +154,7 @@ impl PartThread {
     }
 
     /// A run has the server's own inputs, then messages, and then the own inputs that have come meanwhile.
-    fn next_input(&mut self, now: Instant) -> Option<(Input, Option<Payer>)> {
+    fn next_input(&mut self, now: Instant, machine: &mut dyn Machine) -> Option<(Input, Option<Payer>)> {
         if !self.is_in_a_run {
             if self.next_tick <= now && (self.queue.has_work() || self.must_poll) {
                 self.run = Some(Run::giving_clients(
@@ -166,7 +166,8 @@ impl PartThread {
             self.own.extend(self.queue.take_own());
         }
         if let Some(run) = self.run.as_mut().filter(|_| self.own.is_empty()) {
-            if let Some((payer, message)) = self.queue.next(now, run) {
+            let has_room = |payer, message: &_| machine.has_room_for(now, payer, message);
+            if let Some((payer, message)) = self.queue.next(now, run, has_room) {
                 return Some((Input::Message(payer.peer, message), Some(payer)));
             }
             if self.run.take()?.is_cut_short {

@@ -257,7 +257,7 @@ impl Kept {
             None => None,
         }
         // Try twice, since the compactor may move the chunk to another pack between the lookup and the read.
-        .or_else(|| (0..2).find_map(|_| read(self.indexed(id)?)))
+        .or_else(|| (0..2).map_while(|_| self.indexed(id)).find_map(read))
     }
 
     /// Reads these chunks, with one read for those that lie together. It leaves out any that is not indexed, or not intact.

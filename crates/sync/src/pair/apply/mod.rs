@@ -1,6 +1,7 @@
 //! Carries out a sync's plan. Unless the sync is forced, each change is on condition that the destination
 //! is still as it was listed, and each is noted in the record once it is done.
 
+mod additions;
 mod databases;
 
 use std::cell::{Cell, RefCell};
@@ -13,7 +14,6 @@ use keel_client::{Attributes, Class, Error, Kind, User, WHOLE, printable};
 use keel_proof::content::Content;
 use keel_proof::{Condition, Metadata, Op, RequestId};
 
-use super::adding::conflict_mark;
 use super::judge::Action;
 use super::plan::{AT_ONCE, Plan, Removal, Update};
 use super::record::{Agreed, fetch_of};
@@ -57,6 +57,9 @@ impl Worker for Applier<'_> {
 
     async fn work(&self, parts: &Vec<Update>, turn: &Turn) -> Result<Changes<Note>> {
         let changes = match &parts[0].database {
+            Some(database) if self.pair.may_only_add => {
+                Box::pin(self.add_database(database, parts, turn)).await
+            }
             Some(database) => Box::pin(self.copy_database(database, parts, turn)).await,
             None => self.update(&parts[0], turn).await.map(|change| vec![change]),
         };
@@ -131,6 +134,7 @@ impl Applier<'_> {
         } else if !strays.is_empty() {
             report.errors.push(Conflict::DeletesHeld.into());
         }
+        report.is_held |= self.line.borrow().is_stopped();
         let waited = report.errors.extract_if(.., |error| error.is::<Waits>()).count();
         if waited > 0 || self.pair.is_watched && self.line.borrow().is_stopped() {
             report.errors.push(Waits.into());
@@ -270,7 +274,9 @@ impl Applier<'_> {
         let Copied { done, source, destination } = match self.pair.destination.remote() {
             Some(top) => {
                 let to = top.join(&update.name);
-                self.update_in_keel(update, &to, turn).await.with_context(|| to.address.to_string())?
+                Box::pin(self.update_in_keel(update, &to, turn))
+                    .await
+                    .with_context(|| to.address.to_string())?
             }
             None if update.source.is_folder() => return Ok((self.make_folder(update, turn).await?, None)),
             None => self.update_local(update, turn).await?,
@@ -291,24 +297,7 @@ impl Applier<'_> {
         if self.pair.may_only_add {
             return Box::pin(self.add(update, to, turn)).await;
         }
-        self.save(update, to, self.condition(update.old.as_ref()), turn).await
-    }
-
-    async fn add(&self, update: &Update, to: &Remote, turn: &Turn) -> Result<Copied> {
-        let is_in_doubt = self.in_doubt.contains(&update.name);
-        let condition = self.pair.condition_to_add(&update.name, &to.key(), is_in_doubt).await?;
-        let mut saved = self.save(update, to, condition, turn).await;
-        // An owner has taken the file away, as one does with an inbox.
-        if let Some(Error::Conflict { live: false, .. }) = saved.as_ref().err().and_then(keel_cause) {
-            saved = self.save(update, to, Condition::Absent, turn).await;
-        }
-        if let Some(Error::Conflict { .. }) = saved.as_ref().err().and_then(keel_cause) {
-            self.note_sent(&update.name, conflict_mark()).await?;
-        }
-        saved
-    }
-
-    async fn save(&self, update: &Update, to: &Remote, condition: Condition, turn: &Turn) -> Result<Copied> {
+        let condition = self.condition(update.old.as_ref());
         let ready = self.ready(update, to).await?;
         let note = |request| self.note_sent(&update.name, request);
         let saved = ready.save(self.user(), condition, turn, note).await?;
@@ -364,15 +353,8 @@ impl Applier<'_> {
         turn.come().await?;
         if attributes.kind == Kind::Link {
             // The link is there already, so it needs no trust.
-            return download_in_turn(
-                self.user(),
-                file,
-                path,
-                async { Ok(expect) },
-                &LinkRule::new(true),
-                turn,
-            )
-            .await;
+            let (expect, links) = (async { Ok(expect) }, LinkRule::new(true));
+            return Box::pin(download_in_turn(self.user(), file, path, expect, &links, turn)).await;
         }
         let (done, shown) = (Done::Local(LocalChange::Updated, path.clone(), Kind::File), path.to_string());
         let mut updated = on_disk(move || path.set_attributes(attributes, expect)).await.context(shown)?;
@@ -464,7 +446,9 @@ impl Applier<'_> {
         let fate = match self.pair.source.remote().zip(left) {
             _ if options.discard => Fate::Discard,
             _ if stamp.is_some_and(|stamp| stamp.size == 0) => Fate::InKeel,
-            Some((top, content)) if is_in_history(self.user(), &top.join(name).key(), content).await? => {
+            Some((top, content))
+                if Box::pin(is_in_history(self.user(), &top.join(name).key(), content)).await? =>
+            {
                 Fate::InKeel
             }
             _ => Fate::Keep,
@@ -537,5 +521,5 @@ fn attributes_besides(wanted: Attributes, own: Attributes) -> Attributes {
 }
 
 pub fn is_conflict(error: &anyhow::Error) -> bool {
-    error.is::<Conflict>() || crate::keel_cause(error).map(Error::class) == Some(Class::Conflict)
+    error.is::<Conflict>() || keel_cause(error).map(Error::class) == Some(Class::Conflict)
 }

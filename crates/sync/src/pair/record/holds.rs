@@ -40,6 +40,10 @@ impl Holds {
         self.names.contains(name)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty()
+    }
+
     pub fn hold(&mut self, name: &str) {
         self.is_changed |= self.names.insert(name.into());
     }

@@ -22,11 +22,13 @@ use crate::{State, on_disk, sync_folder};
 
 mod bookmark;
 mod holds;
+mod index;
 mod sent;
 mod unmarked;
 
 pub use bookmark::Bookmark;
 use holds::Holds;
+pub use index::Index;
 use sent::Sent;
 pub use sent::fetch_of;
 
@@ -294,26 +296,44 @@ fn append(mut file: File, changes: &Changes) -> io::Result<()> {
 
 /// Shows each change in a file of the present format. ⚠ Any damage is an error, which voids all that was shown.
 fn scan(path: &Path, mut take: impl FnMut(String, Option<Noted>)) -> io::Result<()> {
-    let damaged = || io::Error::from(io::ErrorKind::InvalidData);
+    let sound_bytes = scan_batches(path, |name, noted, _| take(name, noted))?;
+    if sound_bytes == Some(path.metadata()?.len()) { Ok(()) } else { Err(io::ErrorKind::InvalidData.into()) }
+}
+
+/// Shows each change with its offset, and returns where the file ends or is damaged. ⚠ What was shown from there on is
+/// void. `None` if the file has another format.
+fn scan_batches(path: &Path, mut take: impl FnMut(String, Option<Noted>, u64)) -> io::Result<Option<u64>> {
     let mut file = BufReader::new(File::open(path)?);
-    let mut mark = vec![0; MARK.len() + FORMAT.len()];
-    file.read_exact(&mut mark)?;
+    let mut mark = Vec::new();
+    let mut sound_bytes = (&mut file).take((MARK.len() + FORMAT.len()) as u64).read_to_end(&mut mark)? as u64;
     if mark != [MARK, FORMAT].concat() {
-        return Err(damaged());
+        return Ok(None);
     }
     while !file.fill_buf()?.is_empty() {
-        let (checksum, length) = <(Hash, u32)>::deserialize_reader(&mut file)?;
-        let hashed = Hashed { source: (&mut file).take(length.into()), hasher: blake3::Hasher::new() };
-        let mut body = BufReader::with_capacity(SCAN_BYTES.min(length as usize), hashed);
-        for _ in 0..u32::deserialize_reader(&mut body)? {
-            let (name, noted) = BorshDeserialize::deserialize_reader(&mut body)?;
-            take(name, noted);
-        }
-        if !body.fill_buf()?.is_empty() || body.get_ref().hasher.finalize() != checksum.0 {
-            return Err(damaged());
+        match scan_batch(&mut file, |name, noted, offset| take(name, noted, sound_bytes + offset)) {
+            Ok(bytes) => sound_bytes += bytes,
+            Err(error) if error.raw_os_error().is_some() => return Err(error),
+            Err(_) => break,
         }
     }
-    Ok(())
+    Ok(Some(sound_bytes))
+}
+
+/// Returns its length. The offsets count from its start.
+fn scan_batch(file: &mut impl Read, mut take: impl FnMut(String, Option<Noted>, u64)) -> io::Result<u64> {
+    let (checksum, length) = <(Hash, u32)>::deserialize_reader(file)?;
+    let end = size_of::<(Hash, u32)>() as u64 + u64::from(length);
+    let hashed = Hashed { source: file.take(length.into()), hasher: blake3::Hasher::new() };
+    let mut body = BufReader::with_capacity(SCAN_BYTES.min(length as usize), hashed);
+    for _ in 0..u32::deserialize_reader(&mut body)? {
+        let offset = end - body.get_ref().source.limit() - body.buffer().len() as u64;
+        let (name, noted) = BorshDeserialize::deserialize_reader(&mut body)?;
+        take(name, noted, offset);
+    }
+    if !body.fill_buf()?.is_empty() || body.get_ref().hasher.finalize() != checksum.0 {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    Ok(end)
 }
 
 struct Hashed<Source> {

@@ -5,7 +5,6 @@
 //! closed (`schedule`), as it was when the round began (`pins`), and is one [pass](crate::pass). Deletes come last.
 
 mod changes;
-mod followed;
 mod held;
 mod notices;
 mod order;
@@ -67,7 +66,7 @@ impl<'a> Watch<'a> {
             View::begin(&pair, &pair.destination, false)
         )?;
         pair.is_watched = true;
-        pair.may_only_add = matches!(destination, View::Hidden);
+        pair.may_only_add = matches!(destination, View::Hidden(_));
         let now = Instant::now();
         let changes = Changes {
             source,
@@ -165,6 +164,11 @@ impl<'a> Watch<'a> {
     }
 
     async fn catch_up(&mut self) -> Result<()> {
+        if let View::Hidden(known) = &mut self.destination {
+            let eras = self.pair.fresh_eras().await?;
+            self.changes.needs_scan |= eras != *known;
+            *known = eras;
+        }
         if let View::Keel(followed) = &mut self.destination {
             followed.catch_up().await?;
             followed.changed.clear();

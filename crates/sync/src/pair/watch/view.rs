@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result};
 
-use super::followed::{Followed, list_part};
 use super::notices::Notices;
+use crate::followed::{Followed, list_part};
+use crate::listing::if_found;
 use crate::local::{Purpose, fold};
-use crate::pair::plan::if_found;
 use crate::pair::{Pair, Side};
 use crate::scope::Scope;
 use crate::{Listing, Remote, Stored};
@@ -18,8 +18,8 @@ pub enum View {
     Keel(Box<Followed>),
     /// The files that have been looked up for one scope.
     Looked(Remote, BTreeMap<String, Stored>),
-    /// A folder that the user may only add to.
-    Hidden,
+    /// A folder that the user may only add to, with its rings' eras at the last round.
+    Hidden(Vec<keel_proof::Era>),
 }
 
 impl View {
@@ -27,7 +27,7 @@ impl View {
         Ok(match side {
             Side::Local(_) => Self::Local(is_source.then(Notices::new).transpose()?),
             Side::Keel(folder) => match Followed::begin(pair.session, folder, is_source).await {
-                Err(error) if pair.may_add_in_spite_of(&error).await => Self::Hidden,
+                Err(error) if pair.may_add_in_spite_of(&error).await => Self::Hidden(Vec::new()),
                 followed => Self::Keel(followed?.into()),
             },
         })
@@ -37,7 +37,7 @@ impl View {
         let notices = match self {
             Self::Keel(followed) => return followed.list(scope, &pair.options.excludes),
             Self::Looked(top, files) => return list_part(top, files, scope, &pair.options.excludes),
-            Self::Hidden => return Ok(Listing::default()),
+            Self::Hidden(_) => return Ok(Listing::default()),
             Self::Local(notices) => notices,
         };
         let in_keel = pair.source.remote().or(pair.destination.remote());

@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use keel::Kind;
 use keel::exact::Cause as Error;
 use keel::plan::Intent;
+use keel::{Kind, Timestamp};
 use keel_proof::{Condition, VersionNumber};
 use keel_sync::{
-    Copier, Done, Entry, Holding, LinkRule, LocalChange, Source, Stored, Transfer, Unstorable, Waits,
-    keel_cause,
+    Copier, Done, Entry, Holding, LinkRule, LocalChange, Outdated, Source, Stamp, Stored, Transfer,
+    Unstorable, Waits, keel_cause,
 };
 
 use super::address::{Address, Place, When};
@@ -87,9 +87,13 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let may_guess = args.can_start_again() || args.sources == [Place::Standard];
     let mut look = if may_guess { Look::Nearby } else { Look::Fresh };
     let mut batch = Batch::new(user_ctx);
-    let mut saved = BTreeSet::new();
-    while copy(user_ctx, &args, look, &mut batch, &mut saved).await? == Ended::ByAWrongGuess {
-        look = Look::Fresh;
+    let mut tries = Tries { began: keel_net::now().into(), outdated: 0, saved: BTreeMap::new() };
+    loop {
+        match copy(user_ctx, &args, look, &mut batch, &mut tries).await? {
+            Ended::ByAWrongGuess => look = Look::Fresh,
+            Ended::Outdated if tries.outdated < Outdated::TRIES => {}
+            Ended::Outdated | Ended::ForGood => break,
+        }
         batch.forget_failures();
     }
     batch.summarize("copied");
@@ -104,25 +108,39 @@ enum Look {
     Fresh,
 }
 
-#[derive(PartialEq, Eq)]
 enum Ended {
     ForGood,
     ByAWrongGuess,
+    Outdated,
 }
 
-/// `saved` has the paths that an earlier try has saved, and gets this one's.
+/// What the tries at one copy share.
+struct Tries {
+    began: Timestamp,
+    /// How many have met a file that was [`Outdated`].
+    outdated: usize,
+    /// The paths that have been saved, each with its source's stamp.
+    saved: BTreeMap<String, Option<Stamp>>,
+}
+
 async fn copy(
     user_ctx: &UserCtx,
     args: &Args,
     look: Look,
     batch: &mut Batch<'_>,
-    saved: &mut BTreeSet<String>,
+    tries: &mut Tries,
 ) -> Result<Ended> {
     let (labels, links) = (args.labels.to_metadata()?, LinkRule::new(args.trust_links));
     let Plan { mut copies, mut local_folders, failures, excluded, outward_links } =
-        Plan::make(user_ctx, args, look).await?;
+        Plan::make(user_ctx, args, look, tries.began).await?;
     let user = &user_ctx.user.clone().keeping_pairs(Plan::paths_of(&copies));
-    copies.retain(|copy| copy.in_keel().is_none_or(|to| !saved.contains(&to.path)));
+    let is_saved = |copy: &Copy, to: &Address| {
+        tries.saved.get(&to.path).is_some_and(|stamp| to.is_folder() || *stamp == copy.stamp())
+    };
+    copies.retain(|copy| copy.in_keel().is_none_or(|to| !is_saved(copy, to)));
+    let mut stamps = BTreeMap::from_iter(
+        copies.iter().filter_map(|copy| Some((copy.in_keel()?.path.clone(), copy.stamp()))),
+    );
     let mut is_taken_for_new = false;
     if let (Place::Keel(to), true, Condition::Always) =
         (&args.destination, args.recursive && !args.consent.yes, args.condition())
@@ -171,10 +189,13 @@ async fn copy(
     let progress = Progress::of(transfers.iter().map(Transfer::size));
     let copier = Copier { user, labels: &labels, links: &links, on_job: &|| progress.count_one() };
     let take = |done: Result<Done>| {
-        if let (true, Ok(Done::Saved(to, _))) = (is_taken_for_new, &done) {
-            saved.insert(to.path.clone());
+        if let Ok(Done::Saved(to, _)) = &done {
+            tries.saved.extend(stamps.remove_entry(&to.path));
         }
-        batch.add(done.map(|done| line(user_ctx, done)));
+        match done {
+            Ok(done) => batch.add_done(done.is_of_folder(), || line(user_ctx, done)),
+            Err(error) => batch.add(Err(error)),
+        }
     };
     let undone = progress.shown_during(user_ctx, copier.copy(transfers, args.holding(), take)).await;
     batch.add_undone(undone);
@@ -198,6 +219,10 @@ async fn copy(
     };
     if look == Look::Nearby && batch.errors().any(shows_a_folder) && args.can_start_again() {
         return Ok(Ended::ByAWrongGuess);
+    }
+    if batch.errors().any(anyhow::Error::is::<Outdated>) && args.can_start_again() {
+        tries.outdated += 1;
+        return Ok(Ended::Outdated);
     }
     Ok(Ended::ForGood)
 }

@@ -7,9 +7,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use keel::{Attributes, Kind, printable};
+use keel::{Attributes, Kind, Timestamp, printable};
 use keel_proof::Condition;
-use keel_sync::{Entry, Excludes, Exclusions, Listing, LocalPath, OutwardLink, Remote, Source, Stored};
+use keel_sync::{
+    Entry, Excludes, Exclusions, Listing, LocalFolder, LocalPath, OutwardLink, Remote, Source, Stamp, Stored,
+};
 
 use super::{Args, Look};
 use crate::commands::user::address::{Address, Place};
@@ -74,6 +76,11 @@ impl Copy {
         if let Self::Upload(_, to, _) = self { Some(&to.address) } else { None }
     }
 
+    /// The state of a file from a local folder, as it was listed.
+    pub fn stamp(&self) -> Option<Stamp> {
+        if let Self::Upload(Source::Local(file), ..) = self { Some(file.stamp) } else { None }
+    }
+
     /// As with the system's `cp`, a file that is replaced keeps its permissions, so a private file stays private. A new
     /// one gets none that the umask forbids.
     fn limit_mode(&mut self, umask: u32) {
@@ -92,13 +99,13 @@ impl Copy {
 }
 
 impl Plan {
-    pub async fn make(user_ctx: &UserCtx, args: &Args, look: Look) -> Result<Self> {
+    pub async fn make(user_ctx: &UserCtx, args: &Args, look: Look, began: Timestamp) -> Result<Self> {
         let (mut sources, excludes) = (Sources::default(), args.picking.excludes()?);
         let named = args.sources_in_keel().filter(|address| !args.recursive && !address.is_folder());
         let mut named =
             user_ctx.find_all(named, args.version).await.into_iter().map(|it| it.map(|(_, file)| file));
         for source in &args.sources {
-            sources.gather(user_ctx, args, &excludes, source, &mut named).await?;
+            sources.gather(user_ctx, args, &excludes, source, &mut named, began).await?;
         }
         let is_both =
             |name: &&String| args.sources.len() > 1 && sources.folders.contains_key(&format!("{name}/"));
@@ -218,6 +225,7 @@ impl Sources {
         excludes: &Excludes,
         source: &Place,
         named: &mut impl Iterator<Item = Result<Stored>>,
+        began: Timestamp,
     ) -> Result<()> {
         match (source, &args.destination) {
             (Place::Standard, _) => {
@@ -226,7 +234,8 @@ impl Sources {
             }
             (Place::Keel(folder), _) if args.recursive => {
                 let mut listing =
-                    Listing::of_keel(user_ctx.session(), &user_ctx.remote(folder).await?, excludes).await?;
+                    Listing::of_source_in_keel(user_ctx.session(), &user_ctx.remote(folder).await?, excludes)
+                        .await?;
                 refuse_to_spill(folder.file_name(), &folder.to_string(), &args.destination)?;
                 if matches!(args.destination, Place::Local(_)) {
                     self.failures.extend(listing.fit_to_disk());
@@ -245,12 +254,15 @@ impl Sources {
                     &printable(&name),
                     &args.destination,
                 )?;
-                self.add_folder(Listing::of_local(
-                    &LocalPath::anchored(path)?,
-                    to,
-                    excludes,
-                    args.picking.follow_links,
-                )?)
+                let top = LocalPath::anchored(path)?;
+                let follows_links = args.picking.follow_links;
+                self.add_folder(match args.keep_going {
+                    true => Listing::of_local(&top, to, excludes, follows_links)?,
+                    false => Listing::of_one_moment(
+                        began,
+                        LocalFolder { path: &top, in_keel: to, excludes, follows_links },
+                    )?,
+                })
             }
             (Place::Local(path), _) if path.is_dir() => {
                 usage(format!("{} is a folder; use -r", LocalPath::top(path)))

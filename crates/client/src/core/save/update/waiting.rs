@@ -23,7 +23,11 @@ impl Update {
             let request = self.signed_update.request();
             let bytes = request.inline_content().map_or(0, |content| content.size as usize);
             let chance = ctx.cluster_view.chance_if_limited(self.ring);
+            let is_gateway = ctx.cluster_view.is_gateway;
             let turns = &mut ctx.cluster_view.ring(self.ring).turns;
+            if is_gateway {
+                turns.act_as_gateway();
+            }
             turns.join(
                 now,
                 (request.key.project, request.author),

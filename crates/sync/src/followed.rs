@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use keel_client::{Changed, Error, Feed};
+use keel_client::{Changed, Class, Error, Feed};
 use keel_proof::{Time, Version};
 
-use crate::pair::plan::if_found;
+use crate::listing::if_found;
 use crate::scope::Scope;
-use crate::{Entry, Excludes, Listing, Remote, Session, Stored};
+use crate::{Entry, Excludes, Listing, Remote, Session, Stored, keel_cause};
 
 /// ⚠ A source's listing never has a version without all that were saved before it. One page of the feed shows one moment.
 /// A round of several pages or rings does not, so its versions wait until a later, fresh round has found what it missed.
@@ -33,12 +33,49 @@ struct FeedRound {
     has_ended: bool,
 }
 
+impl Session<'_> {
+    /// As [`Self::files_up_to`]. ⚠ One ring can get an output after it was listed, and the next its marker before. So the feed
+    /// completes a listing of several rings. It needs a folder that it [can follow](Self::can_follow).
+    pub(crate) async fn files_at_one_moment(&self, folder: &Remote, most: usize) -> Result<Vec<Stored>> {
+        let rings = || self.user.client().eras_below(&folder.join("").key()).map_or(1, |eras| eras.len());
+        if rings() == 1 {
+            let files = self.files_up_to(folder, most).await?;
+            // The listing may have met a split.
+            if rings() == 1 {
+                return Ok(files);
+            }
+        }
+        let mut followed = match Followed::begin_up_to(*self, folder, true, most).await {
+            // A guest may be able to list it all the same.
+            Err(error) if keel_cause(&error).is_some_and(|it| it.class() != Class::Unavailable) => {
+                return self.files_up_to(folder, most).await;
+            }
+            followed => followed?,
+        };
+        followed.catch_up().await?;
+        if followed.files.is_empty() {
+            return self.files_up_to(folder, most).await;
+        }
+        self.remember()?;
+        Ok(followed.files.into_values().collect())
+    }
+}
+
 impl Followed {
     pub async fn begin(session: Session<'_>, folder: &Remote, is_source: bool) -> Result<Self> {
+        Self::begin_up_to(session, folder, is_source, usize::MAX).await
+    }
+
+    async fn begin_up_to(
+        session: Session<'_>,
+        folder: &Remote,
+        is_source: bool,
+        most: usize,
+    ) -> Result<Self> {
         let top = folder.join("");
         // The feed begins first, so each save is in the listing or in the feed. Its first round is fresh.
         let feed = Feed::from_now(session.user, top.key()).await.with_context(|| top.address.to_string())?;
-        let files = if_found(session.files_in(folder).await)?.unwrap_or_default();
+        let files = if_found(session.files_up_to(folder, most).await)?.unwrap_or_default();
         let latest = files.iter().map(|file| file.time).max().unwrap_or(Time(0));
         let files = files.into_iter().map(|file| (file.address.name_in(&top.address).into(), file)).collect();
         let round = FeedRound { pages: 0, finds_all_until: Some(latest), has_ended: false };
