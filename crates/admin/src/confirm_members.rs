@@ -14,7 +14,7 @@ const PROJECTS_AT_ONCE: usize = 128;
 /// The rings that serve again after a recovery that may have left their projects unconfirmed, however long ago.
 fn reopened(survey: &Survey) -> impl Iterator<Item = &Committee> {
     let has_lost = |ring: &&RingSurvey| {
-        ring.epoch_chain.committees().iter().any(|it| it.is_provisional && it.ruleset >= Ruleset::FOURTH)
+        ring.epoch_chain.committees().iter().any(|it| it.is_provisional && it.ruleset >= Ruleset::V3)
     };
     // A child ring's chain may begin at its split.
     let families =

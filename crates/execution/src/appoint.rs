@@ -46,7 +46,7 @@ impl Execution {
     /// appointment already, this succeeds and ends no epoch.
     pub(crate) fn appoint(&mut self, id: RequestId, request: &Request, listed: &[Order]) -> Step {
         let current = &self.rules.committee;
-        let may_have_kept_one = self.follows(Ruleset::FOURTH) && current.ring != RingId::CATALOG;
+        let may_have_kept_one = self.follows(Ruleset::V3) && current.ring != RingId::CATALOG;
         let (lost, rotations) =
             if may_have_kept_one { Order::split_off_lost(listed) } else { (None, listed) };
         let appointment = rotations.last().map(Order::digest);
@@ -74,7 +74,7 @@ impl Execution {
     /// In a catalog that was recovered under these administrators, writes the records of theirs that it lacks. Until
     /// then it takes none of their orders.
     fn list_rotations(&mut self, id: RequestId, request: &Request, rotations: &[Order]) -> Step {
-        if self.rules.committee.ring != RingId::CATALOG || !self.follows(Ruleset::SECOND) {
+        if self.rules.committee.ring != RingId::CATALOG || !self.follows(Ruleset::V1) {
             return Ok(());
         }
         let listed = self.published_directory()?;
@@ -95,13 +95,13 @@ impl Execution {
 
     /// How many changes of administrators these claim to leave out.
     fn left_out_of(&self, rotations: &[Order]) -> usize {
-        let first = rotations.first().filter(|_| self.follows(Ruleset::FOURTH));
+        let first = rotations.first().filter(|_| self.follows(Ruleset::V3));
         first.and_then(Order::generation).map_or(0, |generation| generation.saturating_sub(1) as usize)
     }
 
     fn verify_rotations(&self, known: Option<Hash>, rotations: &[Order]) -> Step {
         // The handover's order is the last of these, and carries the others.
-        let may_be_abridged = self.follows(Ruleset::FOURTH) && rotations.len() > FEWEST_ROTATIONS;
+        let may_be_abridged = self.follows(Ruleset::V3) && rotations.len() > FEWEST_ROTATIONS;
         require(may_be_abridged || !Order::are_abridged(rotations), Refusal::Denied)?;
         let founders = &self.rules.directory.founding.administrators;
         let verdict = self.rules.verifier.rotations(self.rules.committee.cluster, founders, known, rotations);

@@ -32,7 +32,7 @@ impl Execution {
     }
 
     pub(crate) fn set_backlog(&mut self, has_backlog: bool) -> Result<(), MissingNode> {
-        if self.follows(Ruleset::FOURTH) && has_backlog != self.has_backlog()? {
+        if self.follows(Ruleset::V3) && has_backlog != self.has_backlog()? {
             self.state.set_note(Note::Backlog, &has_backlog)?;
         }
         Ok(())

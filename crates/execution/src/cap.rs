@@ -20,7 +20,7 @@ impl Execution {
             return Ok(());
         }
         require(ledger.cap.order_expires < *expires && time <= *expires, Refusal::Outdated)?;
-        let reserved = if self.follows(Ruleset::SECOND) { 0 } else { self.reserved_of_cap(request, order)? };
+        let reserved = if self.follows(Ruleset::V1) { 0 } else { self.reserved_of_cap(request, order)? };
         let cap = Cap { bytes: *bytes, reserved, order_expires: *expires };
         self.ledgers.insert(project.id, Ledger { cap, ..ledger });
         self.has_changed_project = true;

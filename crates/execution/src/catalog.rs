@@ -164,7 +164,7 @@ impl Execution {
             number_of(self.state.latest(&record.key())?.as_ref()).count().saturating_sub(replaces.count());
         Ok(match self.record(&record.key())? {
             Some(Record::Group(Group { invitations, .. }))
-                if self.follows(Ruleset::THIRD)
+                if self.follows(Ruleset::V2)
                     && u64::from(invitations) + spent == u64::from(new.invitations) =>
             {
                 Record::Group(Group { invitations, ..new.clone() })

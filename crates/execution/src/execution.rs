@@ -150,7 +150,7 @@ impl Execution {
             return Err(Invalid::Malformed(flaw).into());
         };
         let Committee { era, is_provisional, ruleset, .. } = *rules.committee;
-        if era != parent.era && is_provisional && ruleset >= Ruleset::THIRD {
+        if era != parent.era && is_provisional && ruleset >= Ruleset::V2 {
             timeline.lose(parent.time, time);
         }
         if timeline != before {
@@ -180,25 +180,24 @@ impl Execution {
         if parent.ring != rules.committee.ring {
             execution.begin_share()?;
         }
-        if parent.ruleset < Ruleset::SECOND && execution.follows(Ruleset::SECOND) {
+        if parent.ruleset < Ruleset::V1 && execution.follows(Ruleset::V1) {
             execution.upgrade_to_second()?;
         } else if parent.era != rules.committee.era {
             execution.doubt_shares()?;
         }
-        if era != parent.era && is_provisional && ruleset >= Ruleset::FOURTH {
+        if era != parent.era && is_provisional && ruleset >= Ruleset::V3 {
             execution.doubt_members()?;
         }
-        if ruleset >= Ruleset::FOURTH && is_new_second(parent.time, time) {
+        if ruleset >= Ruleset::V3 && is_new_second(parent.time, time) {
             execution.end_grants()?;
         }
-        let is_upgraded =
-            parent.ruleset < Ruleset::FOURTH && ruleset >= Ruleset::FOURTH && parent.height > Height(0);
+        let is_upgraded = parent.ruleset < Ruleset::V3 && ruleset >= Ruleset::V3 && parent.height > Height(0);
         if is_upgraded && rules.committee.ring != RingId::CATALOG {
             execution
                 .queue_recovery_keys(rules.committee.range.start.project, KeyringWalk::from_the_end())?;
         }
         let is_due = parent.ruleset < ruleset || is_new_second(parent.time, time);
-        if ruleset >= Ruleset::FOURTH && rules.committee.ring == RingId::CATALOG && is_due {
+        if ruleset >= Ruleset::V3 && rules.committee.ring == RingId::CATALOG && is_due {
             execution.state.open_earlier_records()?;
         }
         Ok(execution)
@@ -212,7 +211,7 @@ impl Execution {
 
     /// The [`Version::born`](keel_proof::Version::born) of the versions that this batch makes.
     pub(crate) fn born(&self) -> Height {
-        if self.follows(Ruleset::SECOND) { self.parent.height.next() } else { Height(0) }
+        if self.follows(Ruleset::V1) { self.parent.height.next() } else { Height(0) }
     }
 
     /// The header's time without the ring's leaps. Ages and waits go by this (rule H5).
@@ -297,7 +296,7 @@ impl Execution {
                 self.authorize_write(request)?;
                 let outcome = self.write(id, request, Write::save(*condition, *content, metadata))?;
                 // A bundle is counted when it is published.
-                if outcome.is_applied() && self.follows(Ruleset::FOURTH) && request.bundled().is_none() {
+                if outcome.is_applied() && self.follows(Ruleset::V3) && request.bundled().is_none() {
                     self.charge_link(request, crate::guests::dropped_bytes(Some(*content)))?;
                 }
                 return Ok(outcome);
@@ -429,7 +428,7 @@ impl Execution {
 
     /// Rule H7. Whoever knows of the next epoch refuses the headers that were dated ahead.
     fn end_epoch_at_a_fall(&mut self) {
-        if self.time < self.parent.time && self.successors.is_empty() && self.follows(Ruleset::SECOND) {
+        if self.time < self.parent.time && self.successors.is_empty() && self.follows(Ruleset::V1) {
             self.successors.push(self.rules.committee.successor(self.view));
         }
     }

@@ -18,7 +18,7 @@ type Gaps = Vec<(Time, u64)>;
 impl Execution {
     pub(crate) fn note_gap(&mut self) -> Result<(), MissingNode> {
         let step = self.time.since(self.parent.time);
-        if step <= LONGEST_GAP || step > LEAP || !self.follows(Ruleset::THIRD) {
+        if step <= LONGEST_GAP || step > LEAP || !self.follows(Ruleset::V2) {
             return Ok(());
         }
         let mut gaps: Gaps = self.state.note(Note::Gaps)?.unwrap_or_default();

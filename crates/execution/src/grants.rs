@@ -94,7 +94,7 @@ impl Execution {
         project: ProjectId,
         makers: &[PublicKey],
     ) -> Result<(), MissingNode> {
-        if makers.is_empty() || !self.follows(Ruleset::FOURTH) {
+        if makers.is_empty() || !self.follows(Ruleset::V3) {
             return Ok(());
         }
         let mut holders = self.state.grantees(project)?;

@@ -114,7 +114,7 @@ impl Execution {
     pub(crate) fn vouch_for_catalog(&mut self, request: &Request, catalog: &Committee) -> Step {
         let (server, known) = (self.member_who_signed(request)?, self.catalog_after(&[], Epoch(0))?);
         let is_recovered =
-            self.follows(Ruleset::THIRD) && catalog.recovered_from.is_some() && catalog.era > known.era;
+            self.follows(Ruleset::V2) && catalog.recovered_from.is_some() && catalog.era > known.era;
         require(catalog.appointment != known.appointment || is_recovered, Refusal::Outdated)?;
         require(known.epoch < catalog.epoch, Refusal::Outdated)?;
         let mut vouchers = self.state.note(Note::CatalogVouchers)?.unwrap_or_default();

@@ -36,7 +36,7 @@ impl Execution {
             require(then == Some(self.dismissals(inviter)?), Refusal::Outdated)?;
             let membership = Membership { group: inviter.group, user: key, is_member: true };
             self.publish(id, request, &Record::Membership(membership))?;
-            if self.follows(Ruleset::FOURTH) {
+            if self.follows(Ruleset::V3) {
                 let devices = Devices { sponsor: Some(inviter.group), ..Devices::first_of(key) };
                 self.publish(id, request, &Record::Devices(devices))?;
             }
@@ -95,7 +95,7 @@ impl Execution {
     pub(crate) fn is_open(&self, invitation: &Invitation) -> Step<bool> {
         let record = number_of(self.state.latest(&administrators_key())?.as_ref());
         // Earlier rules took administrators who came after a recovery for the founders.
-        let is_misread = !self.follows(Ruleset::THIRD) && record.era() != Era(0);
+        let is_misread = !self.follows(Ruleset::V2) && record.era() != Era(0);
         let generation = if is_misread { Generation::FOUNDERS } else { Generation::of_record(record) };
         let made = self.state.latest(&invitation_key(&invitation.name))?.map_or(self.time, |it| it.time);
         let time = self.timeline.latest_since(made, self.time);

@@ -152,7 +152,7 @@ impl Rules {
             batch: Batch::default().hash(),
             root: state.root(),
             handover: None,
-            ruleset: Ruleset::FIRST,
+            ruleset: Ruleset::V0,
             era: Era(0),
             term: Term(0),
             updates: 0,

@@ -58,7 +58,7 @@ impl Execution {
                 request.extend(encode(&self.state.watermark(ProjectId::CATALOG)?.number));
             }
             let recount = self.append_to_log(project, request.into())?;
-            if self.follows(Ruleset::SECOND) && names_a_limit(&signed.request.op) {
+            if self.follows(Ruleset::V1) && names_a_limit(&signed.request.op) {
                 self.begin_recount(project, recount)?;
             }
             let paced_until = self.state.paced_until(project, author)?.max(self.steady_time());
@@ -107,7 +107,7 @@ impl Execution {
         require(self.state.watermark(project)?.number == after && after < change.number, Refusal::Outdated)?;
         require(self.knows_author_of(change)?, Refusal::Outdated)?;
         // The first ring may have raised its rules before this one.
-        require(change.lowered().is_none() || self.follows(Ruleset::FOURTH), Refusal::Outdated)?;
+        require(change.lowered().is_none() || self.follows(Ruleset::V3), Refusal::Outdated)?;
 
         let mut vouchers = self.state.vouchers(project)?;
         if self.count_word(&mut vouchers, server, Hash::of("keel/project-change/1", change)) {
@@ -119,7 +119,7 @@ impl Execution {
             };
             self.has_changed_project = false;
             // The first ring waits for this ring's count, even if the change was passed over here.
-            if self.follows(Ruleset::SECOND) && begins_a_recount(change) {
+            if self.follows(Ruleset::V1) && begins_a_recount(change) {
                 self.begin_recount(project, Recount { number: change.number, time: change.time })?;
             }
             let differs = refused || self.digest_of_shared_state(project)? != change.result;
@@ -138,10 +138,10 @@ impl Execution {
     /// Applies a change of the first ring. Revocations and freezes do not count here: they reach each ring in their
     /// own time, and the first ring has judged them.
     fn apply_change(&mut self, project: ProjectId, change: &ProjectChange) -> Step {
-        if self.follows(Ruleset::SECOND) && change.request.is_empty() {
+        if self.follows(Ruleset::V1) && change.request.is_empty() {
             return Ok(());
         }
-        if self.follows(Ruleset::FOURTH) && *change.request == *ProjectChange::DOUBTS_MEMBERS {
+        if self.follows(Ruleset::V3) && *change.request == *ProjectChange::DOUBTS_MEMBERS {
             self.void_grants(project)?;
             return Ok(self.state.set_confirmed(project, Confirmed::Awaited)?);
         }
@@ -165,16 +165,16 @@ impl Execution {
             Op::Grant(grant) => self.record_grant(request, grant, change.time)?,
             Op::AppendToKeyring { position, entry, grants } => {
                 // This ring's files need the entry's key, even if a recovery takes it from the first ring.
-                if self.follows(Ruleset::THIRD) {
+                if self.follows(Ruleset::V2) {
                     self.state.set_keyring_entry(project, *position, entry)?;
                 }
                 self.change_rights(project, grants)?
             }
             Op::TakeSnapshot(take) => self.record_snapshot(id, request, take, change.time)?,
-            Op::ConfirmSnapshot { snapshot, is_one_instant } if self.follows(Ruleset::THIRD) => {
+            Op::ConfirmSnapshot { snapshot, is_one_instant } if self.follows(Ruleset::V2) => {
                 self.record_confirmation(project, snapshot, *is_one_instant)?
             }
-            Op::ConfirmMembers { eras } if self.follows(Ruleset::FOURTH) => {
+            Op::ConfirmMembers { eras } if self.follows(Ruleset::V3) => {
                 self.record_members_confirmed(project, eras)?
             }
             Op::RemoveSnapshot(name) => self.forget_snapshot(project, name)?,

@@ -78,7 +78,7 @@ impl Execution {
 
     /// Rule E6: ends the epoch under this order. Under the first rules, only a split's handover carried it.
     pub(crate) fn hand_over(&mut self, successors: Vec<Committee>, order: &ProvenOrder) -> Step {
-        let is_carried = self.follows(Ruleset::SECOND);
+        let is_carried = self.follows(Ruleset::V1);
         // Anyone can pad an order with signatures, and a handover that fits in no request could never be announced.
         require(!is_carried || order.fits_in_a_handover(), Refusal::Invalid)?;
         self.order = (is_carried || successors.len() > 1).then(|| Box::new(order.clone()));

@@ -81,7 +81,7 @@ impl Execution {
     /// Only a recovery makes a ring and the catalog differ on a freeze. One under the first rules began no era, and left
     /// the project without a claim.
     fn may_lack_freeze(&self, catalog: &Committee, project: ProjectId) -> Step<bool> {
-        Ok(self.follows(Ruleset::SECOND)
+        Ok(self.follows(Ruleset::V1)
             && (self.rules.committee.era.max(catalog.era) > Era(0)
                 || self.state.registered(project)?.claim.is_none()))
     }
@@ -91,7 +91,7 @@ impl Execution {
         project: ProjectId,
         change: impl FnOnce(&mut RegisteredProject),
     ) -> Step {
-        if !self.follows(Ruleset::SECOND) {
+        if !self.follows(Ruleset::V1) {
             return Ok(());
         }
         let (before, ledger) = (self.state.registered(project)?, self.ledger(project)?);
@@ -129,7 +129,7 @@ impl Execution {
     }
 
     pub(crate) fn reconcile(&mut self, id: RequestId, request: &Request, order: &Reconciliation) -> Step {
-        require(self.follows(Ruleset::SECOND), Refusal::Invalid)?;
+        require(self.follows(Ruleset::V1), Refusal::Invalid)?;
         require(order.era == self.rules.committee.era, Refusal::Outdated)?;
         let paths = std::collections::BTreeSet::from_iter(order.repairs.iter().map(|repair| &repair.path));
         require(paths.len() == order.repairs.len(), Refusal::Invalid)?;
@@ -184,7 +184,7 @@ impl Execution {
                 Some(Record::Membership(membership)) => !membership.is_member,
                 Some(Record::User(user)) => user.revoked,
                 Some(Record::Reconciled(_)) => true,
-                Some(record) if record.is_lasting() && self.follows(Ruleset::THIRD) => {
+                Some(record) if record.is_lasting() && self.follows(Ruleset::V2) => {
                     self.check_record(record)?;
                     let mut so_far = layout.take().map_or_else(|| self.published_directory(), Ok)?;
                     let is_lost = so_far.lacks(record);

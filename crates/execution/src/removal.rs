@@ -38,12 +38,12 @@ impl Execution {
         require(ledger.snapshots.count == 0, Refusal::HasSnapshots)?;
         let has_history = ledger.old_versions > 0 && history == History::MustBeEmpty;
         let has_files = ledger.files > 0 && history != History::EraseFiles;
-        if self.follows(Ruleset::THIRD) && (has_files || has_history) {
+        if self.follows(Ruleset::V2) && (has_files || has_history) {
             require(!self.state.has_yet_to_shed(&self.rules.committee.range, project)?, Refusal::Shedding)?;
         }
         require(!has_files, Refusal::NotEmpty)?;
         require(!has_history, Refusal::HasHistory)?;
-        if self.follows(Ruleset::THIRD) && self.state.has_removed_any_snapshot(project)? {
+        if self.follows(Ruleset::V2) && self.state.has_removed_any_snapshot(project)? {
             ledger.snapshots.written = self.born();
         }
         // An owner's leave to erase holds for the whole attempt, since the catalog may be about to decide so.
@@ -63,12 +63,12 @@ impl Execution {
         let is_news = removal.attempt > ledger.removal_attempt
             || removal.is_committed()
                 && closed.is_none()
-                && (removal.attempt == ledger.removal_attempt || !self.follows(Ruleset::SECOND));
+                && (removal.attempt == ledger.removal_attempt || !self.follows(Ruleset::V1));
         if !is_news || self.owners(project)? == 0 && closed.is_none() {
             return Ok(());
         }
         let leap = removal.attempt.saturating_sub(ledger.removal_attempt);
-        require(leap <= LONGEST_LEAP || !self.follows(Ruleset::SECOND), Refusal::Invalid)?;
+        require(leap <= LONGEST_LEAP || !self.follows(Ruleset::V1), Refusal::Invalid)?;
         let ledger = Ledger { removal_attempt: removal.attempt, ..ledger };
         if !removal.is_committed() {
             return self.open_project(project, ledger, closed);
@@ -127,10 +127,10 @@ impl Execution {
         self.release(ledger.bytes());
         self.ledgers.insert(project, Ledger::default());
         self.state.clear_project(project)?;
-        if self.follows(Ruleset::SECOND) {
+        if self.follows(Ruleset::V1) {
             self.state.clear_later_sections(project)?;
         }
-        if self.follows(Ruleset::FOURTH) {
+        if self.follows(Ruleset::V3) {
             self.state.clear_grants(project)?;
             self.state.clear_leases(project)?;
         }
@@ -162,7 +162,7 @@ impl Execution {
         if range.end <= reached {
             return Ok(());
         }
-        if self.follows(Ruleset::THIRD) && frozen.snapshots.written > Height(0) {
+        if self.follows(Ruleset::V2) && frozen.snapshots.written > Height(0) {
             self.state.set_note(Note::kept_name(&request.key.path), &proof.project)?;
         }
         let progress = if range.end.project == proof.project {
@@ -206,7 +206,7 @@ impl Execution {
             require(is_sound && closed_in == standing.closure.map(|it| it.attempt), Refusal::Invalid)?;
             let record = Record::Project(restored.clone());
             // Under these rules a recovery key restored its project itself, though it was not enrolled.
-            let is_rescue = self.rules.committee.ruleset == Ruleset::THIRD
+            let is_rescue = self.rules.committee.ruleset == Ruleset::V2
                 && project.is_private()
                 && self.was_last_at(&record.key(), *project)?;
             if !is_rescue {
@@ -272,7 +272,7 @@ impl Execution {
     /// ring's ledger.
     fn frozen_in(&self, request: &Request, proof: &FreezeProof, needed: Right) -> Step<Ledger> {
         require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
-        let query = if self.follows(Ruleset::SECOND) { Query::Right } else { Query::RightUnderFirstRules };
+        let query = if self.follows(Ruleset::V1) { Query::Right } else { Query::RightUnderFirstRules };
         let right = self.proven(&proof.right, &query(proof.project, request.author))?;
         require(matches!(right, Found::Right(right) if right >= Some(needed)), Refusal::Denied)?;
         let first_key = proof.ledger.0.header.range.start.clone().max(Key::new(proof.project, ""));

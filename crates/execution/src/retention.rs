@@ -95,13 +95,13 @@ impl Execution {
         };
         if let Some((restored, restoration)) = restored.as_mut().zip(previous) {
             restored.stack.replaced_again = Some(self.time);
-            if self.follows(Ruleset::THIRD) {
+            if self.follows(Ruleset::V2) {
                 restored.stack.last_current_as = restoration.number;
             }
         }
         let surplus = match keep_versions {
             Some(count) if self.state.history_length(key)? + u64::from(kept.is_some()) > count => {
-                let current = restored.as_ref().filter(|_| self.follows(Ruleset::THIRD));
+                let current = restored.as_ref().filter(|_| self.follows(Ruleset::V2));
                 self.least_recent_version(key, current.map(|it| it.number))?.or_else(|| current.cloned())
             }
             _ => None,
@@ -145,7 +145,7 @@ impl Execution {
                 continue;
             }
             // All that follows a version which was never restored was current later. Earlier rules went by numbers.
-            let ends_search = old.last_current_as() == Some(old.number) || !self.follows(Ruleset::THIRD);
+            let ends_search = old.last_current_as() == Some(old.number) || !self.follows(Ruleset::V2);
             if least.as_ref().is_none_or(|least| old.was_current_before(least)) {
                 least = Some(old);
             }
@@ -229,7 +229,7 @@ impl Execution {
 
     /// Rule F10: lets a member that has seen no request tell this version from one that has expired.
     pub(crate) fn note_erasure(&mut self, key: &Key, erased: &Version) -> Result<(), MissingNode> {
-        if self.follows(Ruleset::FOURTH) && erased.size() > 0 {
+        if self.follows(Ruleset::V3) && erased.size() > 0 {
             self.state.note_erasure(key, erased.original_number())?;
         }
         Ok(())
@@ -237,7 +237,7 @@ impl Execution {
 
     /// Has the version before `erased` note when it was replaced, since no kept version will tell.
     pub(crate) fn date_predecessor(&mut self, key: &Key, erased: &Version) -> Result<(), MissingNode> {
-        if self.follows(Ruleset::THIRD)
+        if self.follows(Ruleset::V2)
             && let Some(mut before) = self.state.predecessor(key, erased.number)?
             && before.stack.replaced_again.is_none()
         {
@@ -264,7 +264,7 @@ impl Execution {
             // that half.
             ledger.records.uncount(records::of_old(key.path.len(), &version));
             self.state.shed_overlap(&mut ledger, key, number)?;
-            let freed = if self.follows(Ruleset::SECOND) {
+            let freed = if self.follows(Ruleset::V1) {
                 before.saturating_sub(ledger.bytes())
             } else {
                 Ledger::cost(&version)

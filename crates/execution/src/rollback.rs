@@ -21,7 +21,7 @@ impl Execution {
     ) -> Step<Outcome> {
         self.authorize(request, Right::Own)?;
         let key = &request.key;
-        let pinned = if self.follows(Ruleset::THIRD) { self.state.pinned_version(key, to)? } else { None };
+        let pinned = if self.follows(Ruleset::V2) { self.state.pinned_version(key, to)? } else { None };
         let pinned = pinned.filter(|pinned| !pinned.is_restoration());
         let (latest, old) = (self.state.latest(key)?, self.state.old_version(key, to)?.or(pinned.clone()));
         let is_there = old.is_some() || to == VersionNumber(0);

@@ -68,7 +68,7 @@ impl Execution {
             holds.len() <= HOLDS && self.allowance(&ledger).is_none_or(|most| needed <= most),
             Refusal::Quota,
         )?;
-        if !self.follows(Ruleset::SECOND) {
+        if !self.follows(Ruleset::V1) {
             self.end_overdraft(project)?;
         }
         Ok(self.state.set_note(Note::Holds(project), &holds)?)
@@ -80,12 +80,12 @@ impl Execution {
         let Some(most) = self.allowance(before).filter(|_| after.bytes() > before.bytes()) else {
             return Ok(());
         };
-        require(self.follows(Ruleset::SECOND) || !self.is_overdrawn(project, before)?, Refusal::Quota)?;
+        require(self.follows(Ruleset::V1) || !self.is_overdrawn(project, before)?, Refusal::Quota)?;
         require(after.bytes() <= most.saturating_sub(self.held_room(project)?), Refusal::Quota)
     }
 
     pub(crate) fn allowance(&self, ledger: &Ledger) -> Option<u64> {
-        if self.follows(Ruleset::SECOND) { ledger.allowance() } else { ledger.least_share() }
+        if self.follows(Ruleset::V1) { ledger.allowance() } else { ledger.least_share() }
     }
 
     /// The room that is held for other requests than the one that is being executed.
@@ -119,7 +119,7 @@ impl Execution {
             ledger.share.get_or_insert(whole);
         }
         if ledger.share.is_some() {
-            if self.follows(Ruleset::THIRD) {
+            if self.follows(Ruleset::V2) {
                 let freed = self.state.freed_by_split(&self.rules.committee.range, at)?;
                 ledger.change_share(freed.min(ledger.records.counted()).into());
             }
@@ -155,7 +155,7 @@ impl Execution {
         key: &Key,
         bytes: u64,
     ) -> Result<(), MissingNode> {
-        if !self.follows(Ruleset::SECOND) {
+        if !self.follows(Ruleset::V1) {
             return self.cede_by_cuts(ledger, key, bytes);
         }
         if self.state.books(key.project)?.count.is_none_or(|count| count.range.contains(key)) {

@@ -31,7 +31,7 @@ impl Execution {
         // versioning.
         let is_unset = |settings: Settings| settings.versioning == Versioning::Never;
         require(is_unset(before.settings) || !is_unset(settings), Refusal::Invalid)?;
-        if !self.follows(Ruleset::SECOND) {
+        if !self.follows(Ruleset::V1) {
             settings.reserved = self.reserved_of_quota(request, before.settings, settings, shares)?;
         }
         let mut ledger = Ledger { settings, ..before };

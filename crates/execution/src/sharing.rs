@@ -55,7 +55,7 @@ impl Execution {
         // Rule W8, so that no earlier decision is repeated over this one.
         for (user, right) in grants {
             let keeps_her_own_right = *user == request.author && *right == Some(Right::Own);
-            if self.follows(Ruleset::FOURTH) && !keeps_her_own_right {
+            if self.follows(Ruleset::V3) && !keeps_her_own_right {
                 self.note_decided(project, &Subject::Right(*user))?;
             }
         }
@@ -144,7 +144,7 @@ impl Execution {
 
     /// The project's closure, if it is closed and its rights may still change, as by a takeover (rule W18).
     fn closed_but_governed(&self, project: ProjectId) -> Step<Option<Closure>> {
-        Ok(self.state.closure(project)?.filter(|it| it.owners.is_some() && self.follows(Ruleset::THIRD)))
+        Ok(self.state.closure(project)?.filter(|it| it.owners.is_some() && self.follows(Ruleset::V2)))
     }
 
     pub(crate) fn require_governed(&self, project: ProjectId) -> Step {

@@ -88,7 +88,7 @@ impl Execution {
     ) -> Step {
         let (project, committee) = (request.key.project, &self.rules.committee);
         // The first ring may have raised its rules before this one, whose versions would all be born at 0.
-        require(self.follows(Ruleset::SECOND), Refusal::Invalid)?;
+        require(self.follows(Ruleset::V1), Refusal::Invalid)?;
         // Rule N4: a recovery may have lost this snapshot, and the files have changed since.
         require(
             era_at(&take.eras, &committee.range.first_key(project).path) == Some(committee.era),
@@ -96,7 +96,7 @@ impl Execution {
         )?;
         // A later ring may have an older one of this name, which the first ring has lost. Earlier rules replaced that.
         let mut timing = Timing::Unrecorded;
-        if self.follows(Ruleset::THIRD) {
+        if self.follows(Ruleset::V2) {
             self.require_unused(project, &take.name)?;
             timing = if self.has_split(project) { Timing::Unconfirmed } else { Timing::OneInstant };
         } else {
@@ -136,7 +136,7 @@ impl Execution {
             ledger.snapshots.count = ledger.snapshots.count.saturating_sub(1);
             self.queue_unpinning(project, &mut ledger)?;
             self.ledgers.insert(project, ledger);
-        } else if self.follows(Ruleset::THIRD) && check_name(name).is_ok() {
+        } else if self.follows(Ruleset::V2) && check_name(name).is_ok() {
             // A recovery has lost the snapshot here, but its address may have been handed out.
             self.state.retire_snapshot_name(project, name)?;
         }

@@ -35,19 +35,19 @@ impl Execution {
         };
         self.hand_over(current.halves(&at, self.view).ok_or(Refusal::Invalid)?.into(), proven_order)?;
         if !at.path.is_empty() {
-            if self.follows(Ruleset::FOURTH) {
+            if self.follows(Ruleset::V3) {
                 let mut ledger = self.ledger(at.project)?;
                 ledger.begin_shedding();
                 self.ledgers.insert(at.project, ledger);
             }
-            if self.follows(Ruleset::SECOND) { self.halve_credit(&at)? } else { self.cut_shares(at)? }
+            if self.follows(Ruleset::V1) { self.halve_credit(&at)? } else { self.cut_shares(at)? }
         }
         Ok(())
     }
 
     /// Rule S8. Of a path, this keeps only the first character.
     pub(crate) fn sample_update(&mut self, number: u64, key: &Key) -> Result<(), MissingNode> {
-        if !number.is_multiple_of(SAMPLED_ONE_IN) || !self.follows(Ruleset::FOURTH) {
+        if !number.is_multiple_of(SAMPLED_ONE_IN) || !self.follows(Ruleset::V3) {
             return Ok(());
         }
         let mut samples: Vec<Key> = self.state.note(Note::Updates)?.unwrap_or_default();
@@ -59,7 +59,7 @@ impl Execution {
     /// Rule S6. Everyone can read a ring's range, so a boundary of more than one character needs leave to show it.
     fn choose_boundary(&self, split: &Split, proven_order: &ProvenOrder) -> Result<Option<Key>, MissingNode> {
         let range = &self.rules.committee.range;
-        let reason = proven_order.reason(split.ring).filter(|_| self.follows(Ruleset::FOURTH));
+        let reason = proven_order.reason(split.ring).filter(|_| self.follows(Ruleset::V3));
         if reason == Some(Reason::TooBusy) {
             let mut samples: Vec<Key> = self.state.note(Note::Updates)?.unwrap_or_default();
             samples.retain(|key| range.contains(key) || *key == initial_of(&range.start));
@@ -71,7 +71,7 @@ impl Execution {
         let may_show =
             proven_order.order.policy().map_or(split.by_name, |policy| policy.limits.split_by_name)
                 || self.ledger(middle.project)?.settings.split_by_name;
-        if middle.path.is_empty() || may_show || !self.follows(Ruleset::SECOND) {
+        if middle.path.is_empty() || may_show || !self.follows(Ruleset::V1) {
             return Ok(Some(middle));
         }
         let between_projects = self.state.middle_between_projects(range)?;
@@ -90,7 +90,7 @@ impl Execution {
             return Ok(false);
         }
         // This block may be another split, whose halves have yet to begin.
-        if self.follows(Ruleset::FOURTH) && self.successors.len() > 1 {
+        if self.follows(Ruleset::V3) && self.successors.len() > 1 {
             return Ok(true);
         }
         self.state.shed(&committee.range, SHED_STEPS, committee.ruleset)

@@ -101,7 +101,7 @@ impl Execution {
 
     /// Whether this batch has replaced a restoration of the version. A sweep reads the history as it was before the batch.
     fn was_just_replaced(&self, key: &Key, old: &Version) -> Result<bool, MissingNode> {
-        Ok(self.follows(Ruleset::THIRD)
+        Ok(self.follows(Ruleset::V2)
             && self.state.old_version(key, old.number)?.is_some_and(|now| now.stack != old.stack))
     }
 

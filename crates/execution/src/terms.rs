@@ -14,7 +14,7 @@ pub const LONGEST_GAP: Duration = Duration::from_secs(5);
 
 impl Execution {
     pub(crate) fn begins_term(&self) -> Result<bool, MissingNode> {
-        Ok(self.follows(Ruleset::SECOND)
+        Ok(self.follows(Ruleset::V1)
             && (self.parent.term == Term(0)
                 || self.parent.epoch != self.rules.committee.epoch
                 || self.time.since(self.parent.time) > LONGEST_GAP

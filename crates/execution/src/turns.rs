@@ -9,7 +9,7 @@ use crate::execution::{Execution, Step, require};
 impl Execution {
     /// Any enrolled user may save the record of her own turn. She ends it by saving it with a time that has passed.
     pub(crate) fn authorize_turn(&self, request: &Request) -> Step {
-        require(self.follows(Ruleset::FOURTH), Refusal::Denied)?;
+        require(self.follows(Ruleset::V3), Refusal::Denied)?;
         let Op::Save { content, metadata, .. } = &request.op else { return Err(Refusal::Denied.into()) };
         let Some(Record::Turn(turn)) = Record::from_metadata(metadata) else {
             return Err(Refusal::Denied.into());

@@ -46,7 +46,7 @@ impl Execution {
         Ok(())
     }
 
-    /// Converts the state, before the entries of the ring's first block under [`Ruleset::SECOND`]. A new ring's first
+    /// Converts the state, before the entries of the ring's first block under [`Ruleset::V1`]. A new ring's first
     /// block does so too, since every state at height 0 is that of the first rules. The work must be bounded.
     pub(crate) fn upgrade_to_second(&mut self) -> Result<(), MissingNode> {
         self.split_projects()?.into_iter().try_for_each(|project| self.forget_divisions(project))?;

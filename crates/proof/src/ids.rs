@@ -87,7 +87,7 @@ id!(
     Era(u64)
 );
 id!(
-    /// Rule T3: names a stretch of a ring's chain that one leader built without a break. It is 0 under [`Ruleset::FIRST`].
+    /// Rule T3: names a stretch of a ring's chain that one leader built without a break. It is 0 under [`Ruleset::V0`].
     Term(u64)
 );
 
@@ -125,18 +125,16 @@ impl VersionNumber {
 }
 
 impl Ruleset {
-    /// The rules of Keel 0.1.
-    pub const FIRST: Self = Self(0);
-    /// The rules of Keel 0.2. `docs/reference/formats.md` lists what they change.
-    pub const SECOND: Self = Self(1);
-    /// The rules after those, which the same page lists.
-    pub const THIRD: Self = Self(2);
-    /// The rules after those, which the same page lists too.
-    pub const FOURTH: Self = Self(3);
+    /// The rules of Keel 0.1. `docs/reference/formats.md` lists what each later ruleset changes.
+    pub const V0: Self = Self(0);
+    pub const V1: Self = Self(1);
+    pub const V2: Self = Self(2);
+    /// The rules of Keel 0.3.
+    pub const V3: Self = Self(3);
     /// The latest rules that this build knows, and so its level. A new cluster begins there.
-    pub const NEWEST: Self = Self::FOURTH;
+    pub const NEWEST: Self = Self::V3;
     /// The lowest level of a cluster. A ring under earlier rules goes on to these with no order (rule E5).
-    pub const FIRST_LEVEL: Self = Self::FOURTH;
+    pub const FIRST_LEVEL: Self = Self::V3;
     /// The level after this build's, with which tests rehearse an upgrade. No release runs at it.
     pub const MADE_UP: Self = Self::NEWEST.next();
 

@@ -194,7 +194,7 @@ impl Propagation {
                 continue;
             };
             let Header { range, ruleset, .. } = &certificate.header;
-            if *ruleset == Ruleset::FIRST || self.seat(ring).is_none() {
+            if *ruleset == Ruleset::V0 || self.seat(ring).is_none() {
                 continue;
             }
             let lacking = state.unregistered_projects(range).unwrap_or_default();
@@ -224,7 +224,7 @@ impl Propagation {
         let mut losses = epoch_chain.since(Epoch(0)).iter().filter_map(EpochChange::unnoted_loss);
         let (start, end) =
             losses.find(|(start, end)| state.timeline().is_ok_and(|it| !it.has_noted(*start, *end)))?;
-        (epoch_chain.committee().ruleset >= Ruleset::THIRD).then_some(Op::VouchForLoss(start, end))
+        (epoch_chain.committee().ruleset >= Ruleset::V2).then_some(Op::VouchForLoss(start, end))
     }
 
     async fn follow_first_ring(self: Arc<Self>, ring: RingId) {

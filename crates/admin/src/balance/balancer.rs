@@ -59,8 +59,7 @@ impl Balancer {
     /// The time from the start of one round to that of the next.
     pub fn spacing(&self, policy: &Policy) -> Duration {
         let (period, operator) = (policy.limits.period(), &self.operator);
-        let takes_brisk_reports =
-            operator.user().client().committee(RingId::CATALOG).ruleset >= Ruleset::FOURTH;
+        let takes_brisk_reports = operator.user().client().committee(RingId::CATALOG).ruleset >= Ruleset::V3;
         if takes_brisk_reports && operator.transport.now().since(self.last_decided) < period * BRISK_PERIODS {
             return policy.limits.brisk_period();
         }

@@ -188,7 +188,7 @@ impl<T: Transport> Operator<T> {
             return Err(Error::Changed("layout/servers".into()));
         }
         // A catalog from an earlier release's backups raises its rules by itself.
-        self.resurvey(survey, |it| it.rings[&RingId::CATALOG].committee().ruleset >= Ruleset::THIRD).await;
+        self.resurvey(survey, |it| it.rings[&RingId::CATALOG].committee().ruleset >= Ruleset::V2).await;
         self.submit_repairs(&survey.rings[&RingId::CATALOG], orders).await?;
         Ok(Restored { has_changed: true, still_needed })
     }

@@ -22,7 +22,7 @@ impl User {
         let fits = self.client.driver().cluster_view(|cluster_view| {
             cluster_view.ring_of(folder).is_ok_and(|ring| {
                 let committee = cluster_view.committee(ring);
-                committee.ruleset >= Ruleset::FOURTH && committee.range.has_all_below(folder)
+                committee.ruleset >= Ruleset::V3 && committee.range.has_all_below(folder)
             })
         });
         if !fits || self.mode.is_some() {

@@ -23,7 +23,7 @@ impl Client {
             bytes += path.len() + FIXED_BYTES;
             bytes <= DELETION_BYTES && committee.range.contains(&Key::new(project, *path))
         };
-        if committee.ruleset < Ruleset::FOURTH { 0 } else { paths.take_while(fits).count() }
+        if committee.ruleset < Ruleset::V3 { 0 } else { paths.take_while(fits).count() }
     }
 }
 

@@ -17,7 +17,7 @@ impl Client {
         self.driver().cluster_view(|cluster_view| {
             cluster_view.ring_of(later).is_ok_and(|ring| {
                 let committee = cluster_view.committee(ring);
-                committee.ruleset >= Ruleset::FOURTH && committee.range.contains(earlier)
+                committee.ruleset >= Ruleset::V3 && committee.range.contains(earlier)
             })
         })
     }

@@ -100,7 +100,7 @@ impl User {
             let Header { time, ruleset, .. } = ledger.certificate.header;
             let is_present =
                 *first.get_or_insert(time) != time || keel_net::now().since(time) < REQUEST_LIFETIME / 8;
-            if is_present && ruleset >= Ruleset::THIRD || Instant::now() >= until {
+            if is_present && ruleset >= Ruleset::V2 || Instant::now() >= until {
                 return Ok(time);
             }
             sleep(PAUSE).await;

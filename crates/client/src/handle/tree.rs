@@ -40,7 +40,7 @@ impl Client {
     pub fn checks_guards(&self, key: &Key) -> bool {
         self.driver().cluster_view(|cluster_view| {
             let ring = cluster_view.ring_of(key).ok();
-            ring.is_none_or(|ring| cluster_view.committee(ring).ruleset >= Ruleset::FOURTH)
+            ring.is_none_or(|ring| cluster_view.committee(ring).ruleset >= Ruleset::V3)
         })
     }
 }

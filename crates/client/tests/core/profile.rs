@@ -213,14 +213,14 @@ fn converted(ring: &Ring, seen: &Moment) -> Vec<Floor> {
 
 fn under_the_first_rules() -> Ring {
     let mut founding = founding();
-    founding.rings.iter_mut().for_each(|plan| plan.ruleset = Ruleset::FIRST);
+    founding.rings.iter_mut().for_each(|plan| plan.ruleset = Ruleset::V0);
     Ring::founded_by(founding)
 }
 
 fn upgrade(ring: &mut Ring) {
     let epoch = ring.epoch_chain.committee().epoch;
     let key = ring.epoch_chain.committee().range.start.path.clone();
-    ring.apply(&secret("identity", 10), &key, Op::RaiseRules { epoch, ruleset: Ruleset::SECOND });
+    ring.apply(&secret("identity", 10), &key, Op::RaiseRules { epoch, ruleset: Ruleset::V1 });
 }
 
 #[tokio::test]

@@ -70,7 +70,7 @@ pub(super) struct RingHistory {
     pub moves_singly: bool,
     /// How many of the ring's moves have expired. Each one gives later moves more time to copy the ring.
     pub expired_moves: u8,
-    /// Since when each measurement has been a surge. It is set only from [`Ruleset::THIRD`] on.
+    /// Since when each measurement has been a surge. It is set only from [`Ruleset::V2`] on.
     surging_since: Option<Time>,
 }
 
@@ -168,7 +168,7 @@ impl RingHistory {
         let Situation { catalog, policy: Policy { limits, .. }, now, .. } = situation;
         let (span, new) =
             ((limits.period() * AVERAGED_PERIODS).as_micros(), u64::from(measured.updates_per_s) * 1000);
-        let is_surge = catalog.ruleset >= Ruleset::THIRD
+        let is_surge = catalog.ruleset >= Ruleset::V2
             && new > SURGE_FACTOR * self.rate + u64::from(limits.ring_updates_per_s) * 1000 / 4;
         (self.bytes, self.surging_since) =
             (measured.bytes, is_surge.then(|| self.surging_since.unwrap_or(now)));
@@ -180,7 +180,7 @@ impl RingHistory {
             ((u128::from(old) * (span - part) + u128::from(new) * part) / span) as u64
         };
         let Measured { at_all, swing } = self.measured;
-        if at_all && catalog.ruleset > Ruleset::FIRST {
+        if at_all && catalog.ruleset > Ruleset::V0 {
             // Only falls count, and twice, so that a load which has risen for good is believed as soon as ever.
             self.measured.swing = blend(swing, 2 * self.rate.saturating_sub(new));
         }
@@ -219,7 +219,7 @@ impl Balancer {
             history.resting.retain(|_, until| now < *until);
             let Some(load) = agreed.load(committee) else { continue };
             history.take_in(load, elapsed, situation);
-            if catalog.ruleset >= Ruleset::FOURTH {
+            if catalog.ruleset >= Ruleset::V3 {
                 let troughs = self.placing.troughs.entry(committee.ring).or_default();
                 troughs.take_in(load.updates_per_s, now, policy.limits.period() * SURGE_PERIODS);
                 // A load that has lasted is believed at once.

@@ -44,7 +44,7 @@ impl Execution {
         // Limit the rate of reports, since each one makes every member run the planner.
         let last = self.observation(note)?;
         let period =
-            if self.follows(Ruleset::FOURTH) { policy.limits.brisk_period() } else { policy.limits.period() };
+            if self.follows(Ruleset::V3) { policy.limits.brisk_period() } else { policy.limits.period() };
         let is_due = last.is_none_or(|(time, _)| self.time.since(time) >= period / 2);
         require(is_due, Refusal::Outdated)?;
         self.state.set_note(note, &(self.time, observation))?;
@@ -68,7 +68,7 @@ impl Execution {
         for decision in balancer.step(situation, &observations) {
             self.publish(id, request, &Record::Decision(Box::new(decision)))?;
         }
-        if self.follows(Ruleset::FOURTH) {
+        if self.follows(Ruleset::V3) {
             self.state.set_note(Note::Placing, &balancer.placing)?;
         }
         Ok(self.state.set_note(Note::Balancer, &balancer)?)

@@ -1,4 +1,4 @@
-//! What the catalog remembers from [`Ruleset::FOURTH`](keel_proof::Ruleset::FOURTH) on, to place whole rings by their
+//! What the catalog remembers from [`Ruleset::V3`](keel_proof::Ruleset::V3) on, to place whole rings by their
 //! lasting load.
 
 use std::collections::BTreeMap;

@@ -8,7 +8,7 @@ use crate::execution::{Execution, Step, require};
 impl Execution {
     pub(crate) fn first_rules_on_recovery(&self, ended: &Committee, recovery: &ProvenOrder) -> Step {
         let (ours, theirs) = (&self.rules.committee, recovery.order.appointment);
-        if self.follows(Ruleset::SECOND) || [ended.appointment, ours.appointment].contains(&theirs) {
+        if self.follows(Ruleset::V1) || [ended.appointment, ours.appointment].contains(&theirs) {
             return Ok(());
         }
         require(ours.ring == RingId::CATALOG, Refusal::Invalid)?;

@@ -10,7 +10,7 @@ const ANNOUNCED_CUTS: usize = 61;
 impl Execution {
     /// Keeps the latest cuts, and the last that has a name. Later rules keep none.
     pub(crate) fn first_rules_trim(&self, cuts: &mut Vec<Cut>) {
-        if self.follows(Ruleset::SECOND) {
+        if self.follows(Ruleset::V1) {
             return cuts.clear();
         }
         let excess = cuts.len().saturating_sub(ANNOUNCED_CUTS);

@@ -1,4 +1,4 @@
-//! Execution that only [`Ruleset::FIRST`](keel_proof::Ruleset::FIRST) needs, so that its blocks replay (rule E5).
+//! Execution that only [`Ruleset::V0`](keel_proof::Ruleset::V0) needs, so that its blocks replay (rule E5).
 
 mod administrators;
 mod cuts;

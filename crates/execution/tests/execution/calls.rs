@@ -247,13 +247,13 @@ fn the_limit_on_versions_drops_the_one_that_was_current_longest_ago() {
 #[test]
 fn e5_the_second_rules_drop_the_lowest_number() {
     for is_limited_first in [true, false] {
-        assert_eq!(kept_after_a_rollback(Ruleset::SECOND, is_limited_first), [5, 2]);
+        assert_eq!(kept_after_a_rollback(Ruleset::V1, is_limited_first), [5, 2]);
     }
 }
 
 #[test]
 fn a_version_that_was_restored_under_earlier_rules_keeps_its_place() {
-    let mut ring = Ring::with_project_under(Ruleset::SECOND);
+    let mut ring = Ring::with_project_under(Ruleset::V1);
     (0..3).for_each(|_| _ = ring.put("a", 1));
     assert_eq!(ring.act("a", roll_back(3, 1)), ERASED);
     ring.beat(1);
@@ -294,7 +294,7 @@ fn an_erasure_does_not_prolong_the_version_before_it() {
 
 #[test]
 fn a_sweep_spares_a_restored_version_that_its_own_batch_has_replaced() {
-    for (ruleset, kept) in [(Ruleset::NEWEST, &[5, 1][..]), (Ruleset::SECOND, &[5, 2])] {
+    for (ruleset, kept) in [(Ruleset::NEWEST, &[5, 1][..]), (Ruleset::V1, &[5, 2])] {
         let mut ring = Ring::with_project_under(ruleset);
         (0..3).for_each(|_| _ = ring.put("a", 1));
         assert_eq!(ring.act("a", roll_back(3, 1)), ERASED);
@@ -349,7 +349,7 @@ fn a_version_that_was_restored_past_others_ages_from_when_it_was_replaced_again(
 
 #[test]
 fn a_restored_version_ages_from_its_second_replacement_under_the_second_rules_too() {
-    let mut ring = Ring::with_project_under(keel_proof::Ruleset::SECOND);
+    let mut ring = Ring::with_project_under(keel_proof::Ruleset::V1);
     (0..3).for_each(|_| _ = ring.put("a", 1));
     assert_eq!(ring.act("a", roll_back(3, 1)), ERASED);
     ring.beat(29 * DAY);

@@ -289,14 +289,14 @@ fn a_project_that_is_restored_with_one_part_erased_can_be_removed_again() {
 /// An old block of the catalog holds a proof of the remover's right, with only the nodes that the first rules visited.
 #[test]
 fn a_removal_under_the_first_rules_replays() {
-    let mut ring = Ring::with_project_under(Ruleset::FIRST);
+    let mut ring = Ring::with_project_under(Ruleset::V0);
     let grants = (100..400).map(|user| (public(user), Some(Right::Read))).collect();
     assert_eq!([ring.run(OWNER, file(""), Op::Share { grants }), ring.freeze()], [DONE; 2]);
     let mut proof = ring.proof(OWNER);
     let old = ring.evidence(&Query::RightUnderFirstRules(project().id, public(OWNER)));
     assert_ne!(proof.right.1, old.1);
     proof.right = old;
-    let mut catalog = Ring::catalog_under(Ruleset::FIRST);
+    let mut catalog = Ring::catalog_under(Ruleset::V0);
     assert_eq!([catalog.run(OWNER, name(), Op::Remove(proof)), ring.follow(&catalog)], [DONE; 2]);
     assert_eq!(ring.touch(), NO_PROJECT);
 }

@@ -168,11 +168,11 @@ fn w19_a_full_quota_refuses_names_metadata_and_staging_but_no_delete() {
 
 #[test]
 fn w19_an_upgrade_counts_nothing_more_and_a_full_project_can_delete() {
-    let mut ring = Ring::with_project_under(Ruleset::FIRST);
+    let mut ring = Ring::with_project_under(Ruleset::V0);
     ring.set(Setting::Quota(Some(200)));
     let paths = Vec::from_iter((0..200).map(|number| format!("{number:01000}")));
     paths.iter().for_each(|path| assert_eq!(ring.put(path, 1), saved(1)));
-    ring.run(IDENTITY, file(""), Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::SECOND });
+    ring.run(IDENTITY, file(""), Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::V1 });
     ring.idle(3);
     paths.iter().for_each(|path| assert_eq!(ring.run(OWNER, file(path), DELETE), saved(2)));
     assert_eq!((ring.ledger().bytes(), ring.ledger().records.0), (200, 0));

@@ -90,10 +90,10 @@ fn q7_deleted_names_are_in_no_listings_proof() {
 
 #[test]
 fn q7_the_first_rules_deletes_are_moved_and_nobody_sees_a_change() {
-    let mut ring = Ring::with_project_under(Ruleset::FIRST);
+    let mut ring = Ring::with_project_under(Ruleset::V0);
     ring.put("kept", 1);
     ring.make_and_delete(1000);
-    ring.run(IDENTITY, file(""), Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::SECOND });
+    ring.run(IDENTITY, file(""), Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::V1 });
     ring.idle(1);
     // This block also searches the first files, as they were before it.
     ring.wait(std::time::Duration::from_secs(1));

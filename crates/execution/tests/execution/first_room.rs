@@ -15,7 +15,7 @@ fn divide(project: &mut Project, quota: u64, shares: [u64; 2]) {
 
 /// Three rings that have divided, given, held, shed, expired and overdrawn.
 fn old_project() -> Project {
-    let mut project = Project::of(Ring::with_project_under(Ruleset::FIRST));
+    let mut project = Project::of(Ring::with_project_under(Ruleset::V0));
     for path in numbered(50).chain(numbered(50)) {
         assert!(project.save(&path, 5).is_applied());
     }
@@ -57,7 +57,7 @@ fn e5_the_upgrade_counts_each_split_project_again() {
         let mut project = old_project();
         for ring in order {
             let raise =
-                Op::RaiseRules { epoch: project.rings[ring].rules.committee.epoch, ruleset: Ruleset::SECOND };
+                Op::RaiseRules { epoch: project.rings[ring].rules.committee.epoch, ruleset: Ruleset::V1 };
             assert_eq!(project.run(ring, IDENTITY, raise), DONE);
             project.rings[ring].idle(1);
             project.follow_log();

@@ -518,7 +518,7 @@ fn only_the_present_administrators_invitations_work_after_a_recovery_too() {
 
 #[test]
 fn e5_enrolments_under_the_second_rules_replay_as_they_ran() {
-    assert_eq!(enrolments_around_a_rotation(Ruleset::SECOND), [DONE, OUTDATED]);
+    assert_eq!(enrolments_around_a_rotation(Ruleset::V1), [DONE, OUTDATED]);
 }
 
 #[test]

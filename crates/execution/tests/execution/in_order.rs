@@ -46,7 +46,7 @@ fn following_a_request_gives_no_right_and_needs_ruleset_3() {
     let done = save(Condition::Absent, b"").after(key_of(&out));
     ring.submit(out);
     assert_eq!(ring.run(GUEST, file("done"), done.clone()), DENIED);
-    let mut old = Ring::with_project_under(Ruleset::THIRD);
+    let mut old = Ring::with_project_under(Ruleset::V2);
     let entry = old.entry(OWNER, file("done"), done);
     assert!(matches!(old.rejection(entry), Invalid::Malformed(why) if why.contains("no such operation")));
 }

@@ -64,7 +64,7 @@ fn a_version_expires_once_its_ring_has_run_for_its_limit_however_long_it_was_swi
 
 #[test]
 fn h7_a_fall_of_the_rings_time_ends_its_epoch() {
-    for (ruleset, epochs) in [(Ruleset::FIRST, 0), (Ruleset::SECOND, 1)] {
+    for (ruleset, epochs) in [(Ruleset::V0, 0), (Ruleset::V1, 1)] {
         let mut ring = Ring::with_project_under(ruleset);
         let right = ring.time;
         assert!(ring.set_clocks(right + YEAR) && ring.epoch_changes.is_empty());

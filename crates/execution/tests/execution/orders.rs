@@ -417,7 +417,7 @@ fn o4_a_published_nomination_gives_no_power_and_is_open_until_its_signers_have_l
 #[test]
 fn the_catalog_announces_a_recovery_under_confirmed_administrators_and_the_first_rules_wanted_them_published()
 {
-    for (ruleset, at_first) in [(Ruleset::FIRST, OUTDATED), (Ruleset::SECOND, DONE)] {
+    for (ruleset, at_first) in [(Ruleset::V0, OUTDATED), (Ruleset::V1, DONE)] {
         let (mut catalog, ring) = (Ring::catalog_under(ruleset), Ring::with_project_under(ruleset));
         let (recovery, anywhere) = (usurpation(&ring), Key::new(ProjectId::CATALOG, ""));
         let announce = Op::Announce { ring: RingId(1), epoch_changes: vec![recovery.clone()] };
@@ -441,12 +441,12 @@ fn recovered_by_unknown_administrators(ruleset: Ruleset) -> Ring {
 #[test]
 fn a_ring_follows_the_catalogs_recovery_under_confirmed_administrators_and_the_first_rules_wanted_its_members_word()
  {
-    for (ruleset, at_first) in [(Ruleset::FIRST, INVALID), (Ruleset::SECOND, DONE)] {
+    for (ruleset, at_first) in [(Ruleset::V0, INVALID), (Ruleset::V1, DONE)] {
         let (catalog, mut ring) =
             (recovered_by_unknown_administrators(ruleset), Ring::with_project_under(ruleset));
         let (follow, news) = (Op::FollowCatalog(catalog.epoch_changes.clone()), catalog.news_after(0));
         assert_eq!([follow, news.clone()].map(|op| ring.run(GUEST, file(""), op)), [at_first; 2]);
-        for member in (0..2).filter(|_| ruleset == Ruleset::FIRST) {
+        for member in (0..2).filter(|_| ruleset == Ruleset::V0) {
             let vouch = Op::VouchForCatalog(Committee::clone(&catalog.rules.committee).into());
             assert_eq!(ring.run(IDENTITY + member, file(""), vouch), DONE);
         }
@@ -456,7 +456,7 @@ fn a_ring_follows_the_catalogs_recovery_under_confirmed_administrators_and_the_f
 
 #[test]
 fn o4_a_catalog_that_has_lost_its_administrators_records_takes_them_from_their_confirmation() {
-    let mut catalog = recovered_by_unknown_administrators(Ruleset::SECOND);
+    let mut catalog = recovered_by_unknown_administrators(Ruleset::V1);
     let (recovery, anywhere) =
         (catalog.epoch_changes[0].recovery_order().unwrap().clone(), Key::new(ProjectId::CATALOG, ""));
     let unsigned = Order { signatures: Vec::new(), ..recovery.rotations[0].clone() };

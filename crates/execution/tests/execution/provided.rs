@@ -88,7 +88,7 @@ fn a_refusal_tells_a_stranger_nothing_and_guards_need_ruleset_3() {
     let guarded = any_save().provided(vec![Guard::NothingBelow("a/".into())]);
     for op in [guarded.clone(), any_save().with_names(Names::Tree), Op::ClearName("a".into())] {
         assert_eq!(ring.run(GUEST, file("a"), op.clone()), DENIED);
-        let mut old = Ring::with_project_under(Ruleset::THIRD);
+        let mut old = Ring::with_project_under(Ruleset::V2);
         let entry = old.entry(OWNER, file("a"), op);
         assert!(matches!(old.rejection(entry), Invalid::Malformed(why) if why.contains("no such operation")));
     }
@@ -152,7 +152,7 @@ fn a_save_is_refused_just_if_it_would_give_a_file_and_a_folder_one_name() {
 
 #[test]
 fn a_delete_of_the_first_rules_is_no_file_in_a_folder() {
-    let mut ring = Ring::with_project_under(Ruleset::FIRST);
+    let mut ring = Ring::with_project_under(Ruleset::V0);
     for path in ["gone/1", "gone/2", "kept/1", "kept/2"] {
         ring.run(OWNER, file(path), any_save());
     }

@@ -81,7 +81,7 @@ fn u3_nothing_shows_until_everything_does() {
 
 #[test]
 fn u3_a_change_that_is_staged_in_the_same_block_is_not_left_out() {
-    let mut ring = Ring::with_a_release_under(Ruleset::THIRD);
+    let mut ring = Ring::with_a_release_under(Ruleset::V2);
     let (id, mut draft) = (ring.stage_next_release(), ring.draft());
     let outcomes =
         [stage(id, Some(5)), publish(id, 4)].map(|op| draft.push(ring.entry(OWNER, file("d/c"), op)));

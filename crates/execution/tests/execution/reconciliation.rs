@@ -163,8 +163,7 @@ fn w17_an_order_applies_once_in_its_era_and_gives_nobody_a_right() {
 
 #[test]
 fn w17_a_ring_registers_each_claim_and_removal_and_knows_which_claims_it_lacks() {
-    let (mut catalog, mut ring) =
-        (Ring::catalog_under(Ruleset::FIRST), Ring::with_project_under(Ruleset::FIRST));
+    let (mut catalog, mut ring) = (Ring::catalog_under(Ruleset::V0), Ring::with_project_under(Ruleset::V0));
     let lacking = |ring: &Ring| ring.tip.state.unregistered_projects(&ring.tip.header.range).unwrap();
     let entry = |ring: &Ring| match &ring.register(Register::Projects)[..] {
         [Registered::Project(it)] => {
@@ -172,12 +171,9 @@ fn w17_a_ring_registers_each_claim_and_removal_and_knows_which_claims_it_lacks()
         }
         other => panic!("{other:?}"),
     };
-    assert_eq!(
-        ring.run(IDENTITY, file(""), Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::SECOND }),
-        DONE
-    );
+    assert_eq!(ring.run(IDENTITY, file(""), Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::V1 }), DONE);
     assert_eq!(lacking(&ring), [project().id]);
-    let raise = Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::SECOND };
+    let raise = Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::V1 };
     assert_eq!(catalog.run(IDENTITY, name(), raise), DONE);
     catalog.idle(1);
     assert_eq!(ring.import(catalog.fact(&Record::Project(project()))), DONE);

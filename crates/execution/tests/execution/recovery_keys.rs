@@ -85,7 +85,7 @@ fn w25_each_ring_of_a_split_project_gets_the_new_owner() {
 fn w25_the_upgrade_lowers_earlier_recovery_keys_in_each_ring_and_no_owner() {
     const PROMOTED: u32 = 42;
     let (owner, recovery) = (1u8, 2u8);
-    let mut first = Ring::with_project_under(Ruleset::THIRD);
+    let mut first = Ring::with_project_under(Ruleset::V2);
     let mut entries = vec![(OWNER, owner), (RECOVERY_KEY, recovery), (PROMOTED, recovery)];
     // They take more than one block.
     entries.extend([(OWNER, owner); 200]);
@@ -105,7 +105,7 @@ fn w25_the_upgrade_lowers_earlier_recovery_keys_in_each_ring_and_no_owner() {
     let upgrade = |ring: &mut Ring| {
         ring.idle(1);
         assert_eq!(ring.rekey(50), DONE);
-        std::sync::Arc::make_mut(&mut ring.rules.committee).ruleset = Ruleset::FOURTH;
+        std::sync::Arc::make_mut(&mut ring.rules.committee).ruleset = Ruleset::V3;
         ring.idle(4);
     };
     let rights = |ring: &Ring| {

@@ -155,7 +155,7 @@ fn a_liar_that_is_never_replaced_cannot_take_a_rings_epoch_chain_past_a_frame() 
 /// Under the first rules a recovery takes the very epoch that the handover would have begun.
 #[test]
 fn f3_a_recovered_ring_builds_on_no_handover_that_it_passed_over() {
-    let mut ring = Ring::with_project_under(Ruleset::FIRST);
+    let mut ring = Ring::with_project_under(Ruleset::V0);
     assert_eq!(ring.rekey(50), DONE);
     let (block, _) = ring.draft().finish().unwrap();
     assert!(ring.check(&block).is_ok());

@@ -213,15 +213,12 @@ fn n1_a_snapshot_takes_the_same_few_edits_for_any_project_and_adds_none_to_a_sav
 
 #[test]
 fn n2_a_version_of_the_first_rules_is_right_in_a_snapshot() {
-    let mut ring = Ring::with_project_under(Ruleset::FIRST);
+    let mut ring = Ring::with_project_under(Ruleset::V0);
     [("a", 1), ("a", 2), ("b", 3), ("c", 4)].into_iter().for_each(|(path, size)| _ = ring.put(path, size));
     ring.run(OWNER, file("b"), DELETE);
     let early = ring.entry(OWNER, file(""), take("v1", Era(0)));
     assert!(matches!(ring.rejection(early), Invalid::Malformed(_)));
-    assert_eq!(
-        ring.run(IDENTITY, file(""), Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::SECOND }),
-        DONE
-    );
+    assert_eq!(ring.run(IDENTITY, file(""), Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::V1 }), DONE);
     let v1 = ring.snapshot("v1");
     [("a", 10), ("b", 20)].into_iter().for_each(|(path, size)| _ = ring.put(path, size));
     assert_eq!(ring.files_in(&v1), Ok(sized(&[("a", 2), ("c", 4)])));
@@ -316,12 +313,12 @@ fn halves() -> [Ring; 2] {
 
 #[test]
 fn n4_a_ring_that_is_still_under_the_first_rules_takes_no_snapshot() {
-    let mut lower = Ring::with_project_under(Ruleset::FIRST);
+    let mut lower = Ring::with_project_under(Ruleset::V0);
     lower.put("z", 1);
     lower.split(Some("m"));
     let mut upper = lower.child_ring();
     let raise = |ring: &mut Ring| {
-        let op = Op::RaiseRules { epoch: ring.rules.committee.epoch, ruleset: Ruleset::SECOND };
+        let op = Op::RaiseRules { epoch: ring.rules.committee.epoch, ruleset: Ruleset::V1 };
         let key = ring.rules.committee.range.first_key(project().id);
         assert_eq!(ring.run(IDENTITY, key, op), DONE);
     };

@@ -207,7 +207,7 @@ impl Policy {
 
     pub fn excepts(&self, server: &Server) -> bool {
         self.except.contains(&server.id)
-            || self.catalog.ruleset >= Ruleset::THIRD && self.except.contains(&Self::whole_site(server.site))
+            || self.catalog.ruleset >= Ruleset::V2 && self.except.contains(&Self::whole_site(server.site))
     }
 
     /// The policy that this command publishes, if any.

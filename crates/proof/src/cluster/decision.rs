@@ -125,7 +125,7 @@ impl ProvenOrder {
     fn anchor_of(&self, ring: &EpochChain, answer: &Answer) -> Option<Committee> {
         let committee = ring.committee();
         if committee.ring == RingId::CATALOG {
-            return (committee.ruleset > Ruleset::FIRST).then(|| Committee::clone(committee));
+            return (committee.ruleset > Ruleset::V0).then(|| Committee::clone(committee));
         }
         let anchor = committee.anchor?;
         // A recovery of the catalog may have dropped that epoch, and one of the ring the order that proved it.

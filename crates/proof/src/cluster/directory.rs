@@ -428,7 +428,7 @@ impl Directory {
     pub fn committees<'a>(&'a self, catalog: &'a Committee) -> BTreeMap<RingId, &'a Committee> {
         let founded = self.rings.values().map(|committee| &**committee);
         let announced = self.announcements.values().map(|announcement| &announcement.committee);
-        let drops_splits = |it: &&Committee| it.era > Era(0) && catalog.ruleset >= Ruleset::THIRD;
+        let drops_splits = |it: &&Committee| it.era > Era(0) && catalog.ruleset >= Ruleset::V2;
         let recovered = Vec::from_iter(announced.clone().filter(drops_splits));
         let living = announced.filter(|it| !recovered.iter().any(|later| later.displaces(it)));
         founded.chain(living).chain([catalog]).map(|committee| (committee.ring, committee)).collect()

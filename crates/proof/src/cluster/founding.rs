@@ -103,7 +103,7 @@ impl Founding {
         }
         let has_several_groups = primaries.values().filter(|count| **count > 1).count() >= 4;
         let catalog = self.rings.iter().find(|plan| plan.ring == RingId::CATALOG);
-        catalog.filter(|plan| has_several_groups && plan.ruleset >= Ruleset::FOURTH)
+        catalog.filter(|plan| has_several_groups && plan.ruleset >= Ruleset::V3)
     }
 }
 

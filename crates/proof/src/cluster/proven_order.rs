@@ -87,7 +87,7 @@ impl ProvenOrder {
     /// Rule E7: whether this ring believes the committee at which the order's proof begins.
     pub fn is_anchored_in(&self, ring: &Committee) -> bool {
         self.decision.as_ref().and_then(|decision| decision.start()).is_none_or(|start| {
-            ring.ruleset > Ruleset::FIRST
+            ring.ruleset > Ruleset::V0
                 && (ring.anchor == Some(Anchor::new(&self.order, &start))
                     || ring.ring == RingId::CATALOG && *ring == start)
         })
@@ -131,7 +131,7 @@ impl ProvenOrder {
 
     /// Whether a ring under these rules can read the order's changes of administrators.
     pub fn is_readable_under(&self, ruleset: Ruleset) -> bool {
-        ruleset >= Ruleset::FOURTH || !Order::are_abridged(&self.rotations)
+        ruleset >= Ruleset::V3 || !Order::are_abridged(&self.rotations)
     }
 
     pub fn reservation(&self) -> Option<&Reservation> {
@@ -278,7 +278,7 @@ impl Verifier {
         lost: &Order,
         rotations: &[Order],
     ) -> Result<(), Invalid> {
-        if ring.ruleset < Ruleset::FOURTH
+        if ring.ruleset < Ruleset::V3
             || ring.appointment != Some(lost.digest())
             || !Order::appoint_again(rotations, std::slice::from_ref(lost))
         {

@@ -52,7 +52,7 @@ pub struct Committee {
     /// After a recovery, the header that this epoch builds on. Otherwise it builds on a handover.
     pub recovered_from: Option<Hash>,
     pub ruleset: Ruleset,
-    /// It is 0 under [`Ruleset::FIRST`].
+    /// It is 0 under [`Ruleset::V0`].
     pub era: Era,
     /// The digest of the order that appointed the administrators, or `None` under the founders. The administrators
     /// whom that order replaced have no say in this epoch.
@@ -254,7 +254,7 @@ impl Committee {
             return Err(Invalid::Ruleset(self.ruleset));
         }
         let members = &self.members;
-        let flaw = if self.ruleset == Ruleset::FIRST && (self.era != Era(0) || self.is_provisional) {
+        let flaw = if self.ruleset == Ruleset::V0 && (self.era != Era(0) || self.is_provisional) {
             "the first rules have no eras"
         } else if self.ruleset <= Ruleset::FIRST_LEVEL && !self.tail.is_empty() {
             "a committee has fields that its rules do not"

@@ -92,8 +92,8 @@ impl EpochChange {
     pub fn unnoted_loss(&self) -> Option<(Time, Time)> {
         let order = &self.recovery_order()?.order;
         let (last, next) = recovery(&order.command).ok()?;
-        let may_lose = next.is_provisional || next.ruleset == Ruleset::FIRST;
-        let is_unnoted = next.recovered_from.is_some() && next.ruleset < Ruleset::THIRD;
+        let may_lose = next.is_provisional || next.ruleset == Ruleset::V0;
+        let is_unnoted = next.recovered_from.is_some() && next.ruleset < Ruleset::V2;
         (may_lose && is_unnoted && last.time < order.planned).then_some((last.time, order.planned))
     }
 
@@ -537,7 +537,7 @@ impl Verifier {
         // Rule T1. Members could otherwise give themselves an era that outranks every recovery.
         let begins_an_era = epoch_change.recovery_order().is_some()
             && next.recovered_from.is_some()
-            && next.ruleset > Ruleset::FIRST;
+            && next.ruleset > Ruleset::V0;
         if next.era.cmp(&current.era) != if begins_an_era { Ordering::Greater } else { Ordering::Equal } {
             return Err(Invalid::Malformed("a recovery must begin a later era, and nothing else may"));
         }

@@ -19,7 +19,7 @@ impl Verifier {
     ) -> Result<(), Invalid> {
         match (successors, order) {
             ([next], _) if (next.cluster, &next.range) == (current.cluster, &current.range) => {
-                if current.ruleset == Ruleset::FIRST {
+                if current.ruleset == Ruleset::V0 {
                     require(next.ruleset <= Ruleset::FIRST_LEVEL, UNORDERED_LEVEL)?;
                     return require(order.is_none(), "under the first rules, only a split carries its order");
                 }

@@ -1,4 +1,4 @@
-//! How a split project's limits were divided under [`Ruleset::FIRST`](crate::Ruleset::FIRST). Only old blocks need this.
+//! How a split project's limits were divided under [`Ruleset::V0`](crate::Ruleset::V0). Only old blocks need this.
 //!
 //! Whoever set a limit named each ring's share of it. A ring kept the rest of the limit in its ledger's `reserved`.
 

@@ -440,21 +440,15 @@ impl Op {
         match self {
             Self::RaiseLevel(_) => Ruleset::FIRST_LEVEL..=Ruleset::NEWEST,
             Self::Guarded(guarded) => guarded.op.rulesets(),
-            Self::Freeze(History::Keep) | Self::Close(_) | Self::Settle(_) => {
-                Ruleset::SECOND..=Ruleset::NEWEST
-            }
-            Self::ConfigureRings(..) | Self::GiveRoom(_) | Self::TakeRoom(_) => {
-                Ruleset::FIRST..=Ruleset::FIRST
-            }
+            Self::Freeze(History::Keep) | Self::Close(_) | Self::Settle(_) => Ruleset::V1..=Ruleset::NEWEST,
+            Self::ConfigureRings(..) | Self::GiveRoom(_) | Self::TakeRoom(_) => Ruleset::V0..=Ruleset::V0,
             Self::Configure(changes) if changes.iter().any(|it| matches!(it, Setting::SplitByName(_))) => {
-                Ruleset::SECOND..=Ruleset::NEWEST
+                Ruleset::V1..=Ruleset::NEWEST
             }
             Self::Call(call) if matches!(call.action, Action::CompleteFromPart { .. }) => {
-                Ruleset::SECOND..=Ruleset::NEWEST
+                Ruleset::V1..=Ruleset::NEWEST
             }
-            Self::GiveCredit(_) | Self::ShowAccount(_) | Self::MoveAnchor(_) => {
-                Ruleset::SECOND..=Ruleset::NEWEST
-            }
+            Self::GiveCredit(_) | Self::ShowAccount(_) | Self::MoveAnchor(_) => Ruleset::V1..=Ruleset::NEWEST,
             Self::TakeSnapshot(_)
             | Self::RemoveSnapshot(_)
             | Self::Cite(_)
@@ -462,21 +456,21 @@ impl Op {
             | Self::Stage(_)
             | Self::Publish(_)
             | Self::AbandonPublication(_)
-            | Self::Extending(_) => Ruleset::SECOND..=Ruleset::NEWEST,
+            | Self::Extending(_) => Ruleset::V1..=Ruleset::NEWEST,
             Self::ConfirmSnapshot { .. }
             | Self::Attest(_)
             | Self::RetireSnapshotNames(_)
             | Self::KeepName(..)
-            | Self::VouchForLoss(..) => Ruleset::THIRD..=Ruleset::NEWEST,
-            Self::After(_) | Self::Recover { .. } => Ruleset::FOURTH..=Ruleset::NEWEST,
-            Self::Bundled(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
-            Self::Provided(_) | Self::ClearName(_) | Self::Lease(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
-            Self::ConfirmMembers { .. } | Self::ConfirmPlainProjects(_) => Ruleset::FOURTH..=Ruleset::NEWEST,
+            | Self::VouchForLoss(..) => Ruleset::V2..=Ruleset::NEWEST,
+            Self::After(_) | Self::Recover { .. } => Ruleset::V3..=Ruleset::NEWEST,
+            Self::Bundled(_) => Ruleset::V3..=Ruleset::NEWEST,
+            Self::Provided(_) | Self::ClearName(_) | Self::Lease(_) => Ruleset::V3..=Ruleset::NEWEST,
+            Self::ConfirmMembers { .. } | Self::ConfirmPlainProjects(_) => Ruleset::V3..=Ruleset::NEWEST,
             Self::AddDevice(_) | Self::EndDevice(_) | Self::EndPerson(_) | Self::Grant(_) => {
-                Ruleset::FOURTH..=Ruleset::NEWEST
+                Ruleset::V3..=Ruleset::NEWEST
             }
-            Self::DeleteFiles(_) | Self::Freeze(History::EraseFiles) => Ruleset::FOURTH..=Ruleset::NEWEST,
-            _ => Ruleset::FIRST..=Ruleset::NEWEST,
+            Self::DeleteFiles(_) | Self::Freeze(History::EraseFiles) => Ruleset::V3..=Ruleset::NEWEST,
+            _ => Ruleset::V0..=Ruleset::NEWEST,
         }
     }
 

@@ -195,7 +195,7 @@ impl Verifier {
 /// Until when a header of the catalog proves a name. Exports under earlier rules did not wait for the next header, so
 /// theirs reach as far as two rings' clocks may differ anyway.
 fn named_until(time: Time, ruleset: Ruleset) -> Time {
-    if ruleset < Ruleset::THIRD { time + CLOCK_TOLERANCE } else { time }
+    if ruleset < Ruleset::V2 { time + CLOCK_TOLERANCE } else { time }
 }
 
 fn version_in(found: Found) -> Result<Version, Invalid> {
@@ -211,7 +211,7 @@ mod tests {
 
     #[test]
     fn w22_only_a_header_of_earlier_rules_proves_a_name_for_three_more_seconds() {
-        let reach = [Ruleset::FIRST, Ruleset::SECOND, Ruleset::THIRD].map(|it| named_until(Time(0), it).0);
+        let reach = [Ruleset::V0, Ruleset::V1, Ruleset::V2].map(|it| named_until(Time(0), it).0);
         assert_eq!(reach, [3_000_000, 3_000_000, 0]);
     }
 }

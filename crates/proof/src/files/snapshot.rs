@@ -41,7 +41,7 @@ pub struct Snapshot {
 /// Rule N7: what is known of when a project's rings took their parts of a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Timing {
-    /// It was taken before [`Ruleset::THIRD`](crate::Ruleset::THIRD). This has no bytes.
+    /// It was taken before [`Ruleset::V2`](crate::Ruleset::V2). This has no bytes.
     Unrecorded,
     /// Its author has not said that every ring has its part. A later ring may have taken that at any time since.
     Unconfirmed,

@@ -95,7 +95,7 @@ pub struct StackInfo {
     /// Set in an old version that was restored and then replaced again, or whose successor was erased. Its age runs from
     /// that time.
     pub replaced_again: Option<Time>,
-    /// Set with `replaced_again`, from [`Ruleset::THIRD`](crate::Ruleset::THIRD) on: the number under which the version
+    /// Set with `replaced_again`, from [`Ruleset::V2`](crate::Ruleset::V2) on: the number under which the version
     /// was last current. Otherwise 0.
     pub last_current_as: VersionNumber,
     /// Rule T6: whether a move or a rollback gave the version content that was last stored in an earlier era.

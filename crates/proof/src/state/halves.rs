@@ -78,7 +78,7 @@ impl State {
             let past_the_enclosed = section(range.end.project, Part::Rights).to_vec();
             from = if range.encloses(project) { past_the_enclosed } else { [&name[..], &[0]].concat() };
             let foreign = !range.meets(project);
-            if foreign && ruleset >= Ruleset::FOURTH {
+            if foreign && ruleset >= Ruleset::V3 {
                 found.push(Surplus {
                     section: name,
                     keys: Vec::new(),
@@ -99,7 +99,7 @@ impl State {
                     item.filter(|item| *steps > 0 && past.as_deref().is_none_or(|past| item.key() < past))
                 {
                     keys.push(entry.key().to_vec());
-                    if ruleset >= Ruleset::FOURTH && has_latest_versions(project, &name) {
+                    if ruleset >= Ruleset::V3 && has_latest_versions(project, &name) {
                         latest.push(entry.decode()?);
                     }
                     *steps -= 1;
@@ -135,7 +135,7 @@ impl Changes {
                 self.remove_watermark(project)?;
             } else if let Some(project) = schema::project_of(&section).filter(|it| range.meets(*it)) {
                 match ruleset {
-                    Ruleset::FIRST => self.shed_by_cuts(range, project, &section, &keys)?,
+                    Ruleset::V0 => self.shed_by_cuts(range, project, &section, &keys)?,
                     _ => self.shed_entries(project, &section, &keys, latest, ruleset)?,
                 }
             } else {
@@ -210,13 +210,13 @@ impl Changes {
                     ledger.change_share(-i128::from(bytes));
                 }
             };
-            if ruleset < Ruleset::FOURTH {
+            if ruleset < Ruleset::V3 {
                 self.shed_entry(project, name, key, lower_share)?;
             } else if let Some(bytes) = self.uncount_entry(&mut ledger, project, name, key, latest.next())? {
                 lower_share(&mut ledger, bytes);
             }
         }
-        let Some((first, last)) = keys.first().zip(keys.last()).filter(|_| ruleset >= Ruleset::FOURTH) else {
+        let Some((first, last)) = keys.first().zip(keys.last()).filter(|_| ruleset >= Ruleset::V3) else {
             return Ok(());
         };
         let past = [&last[..], &[0]].concat();

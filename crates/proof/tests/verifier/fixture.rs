@@ -20,7 +20,7 @@ pub fn committee(faults: u32) -> Committee {
     RingPlan {
         ring: RingId(1),
         appointment: None,
-        ruleset: Ruleset::FIRST,
+        ruleset: Ruleset::V0,
         members: (0..=3 * faults).map(member).collect(),
     }
     .committee(ClusterId(Hash([7; 32])))

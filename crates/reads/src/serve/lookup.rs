@@ -161,7 +161,7 @@ fn look_up_own_right(snapshot: &Snapshot, project: ProjectId, read: &Read) -> Re
 
 /// Rule Q13. Under earlier rules there are no links, and no proofs that are fit for a guest.
 pub fn is_guest_of(catalog: &Snapshot, directory: &Directory, key: &PublicKey) -> Result<bool, MissingNode> {
-    Ok(catalog.certificate.header.ruleset >= Ruleset::FOURTH
+    Ok(catalog.certificate.header.ruleset >= Ruleset::V3
         && !catalog.state.may_read_catalog(directory, key)?)
 }
 

@@ -150,7 +150,7 @@ impl Bucket<'_> {
     /// Whether this key's ring can check a part itself, as it completes an upload.
     pub fn checks_parts(&self, key: &Key) -> bool {
         let client = self.user.client();
-        client.ring_of(key).is_ok_and(|ring| client.committee(ring).ruleset >= Ruleset::SECOND)
+        client.ring_of(key).is_ok_and(|ring| client.committee(ring).ruleset >= Ruleset::V1)
     }
 
     /// Saves a part whose content is staged. Call it within [`Self::once`].

@@ -21,7 +21,7 @@ impl Propagation {
 
     async fn try_to_keep_names(&self, ring: RingId) -> Option<()> {
         let Snapshot { certificate, state, .. } = self.snapshots.lock().get(&ring)?.clone();
-        self.seat(ring).filter(|_| certificate.header.ruleset >= Ruleset::THIRD)?;
+        self.seat(ring).filter(|_| certificate.header.ruleset >= Ruleset::V2)?;
         let raised = end_of_earlier_rules(self.catalog.lock().as_ref()?)?;
         for project in state.closed_with_snapshots(&certificate.header.range).ok()? {
             self.note(ring, keep(&self.user(), ring, &project, raised).await)?;
@@ -34,7 +34,7 @@ impl Propagation {
 fn end_of_earlier_rules(catalog: &EpochChain) -> Option<Height> {
     catalog.since(Epoch(0)).iter().find_map(|change| {
         let EpochChange::Handover { certificate, successors, .. } = change else { return None };
-        (certificate.header.ruleset < Ruleset::THIRD && successors.first()?.ruleset >= Ruleset::THIRD)
+        (certificate.header.ruleset < Ruleset::V2 && successors.first()?.ruleset >= Ruleset::V2)
             .then_some(certificate.header.height)
     })
 }

@@ -100,7 +100,7 @@ fn requests(pins: &mut Pins) {
         })),
         Op::HoldRoom(room::HoldRoom { request: RequestKey { expires: TIME, id: RequestId(HASH) }, bytes: 1 }),
         Op::Foretell(proven_order()),
-        Op::RaiseRules { epoch: EPOCH, ruleset: Ruleset::SECOND },
+        Op::RaiseRules { epoch: EPOCH, ruleset: Ruleset::V1 },
         Op::Close(freeze_proof()),
         Op::Settle(Box::new(Settlement {
             project: PROJECT,
@@ -399,7 +399,7 @@ fn calls(pins: &mut Pins) {
 
 /// The fields that the second rules have added.
 fn extensions(pins: &mut Pins) {
-    let (ruleset, era) = (Ruleset::SECOND, Era(5));
+    let (ruleset, era) = (Ruleset::V1, Era(5));
     pins.line("Header+", &Header { ruleset, era, term: Term(6), ..header() });
     pins.line("Committee+", &Committee { ruleset, era, ..committee() });
     let (level, tail) = (Ruleset(4), keel_proof::Tail::new([8, 9]));
@@ -593,7 +593,7 @@ fn administration(pins: &mut Pins) {
             catalog: keel_proof::RingPlan {
                 ring: RING,
                 appointment: None,
-                ruleset: keel_proof::Ruleset::FOURTH,
+                ruleset: keel_proof::Ruleset::V3,
                 members: committee().members,
             },
         },

@@ -85,7 +85,7 @@ pub fn header() -> Header {
         handover: Some(HASH),
         updates: 4,
         era: Default::default(),
-        ruleset: keel_proof::Ruleset::FIRST,
+        ruleset: keel_proof::Ruleset::V0,
         term: Default::default(),
         tail: Default::default(),
     }
@@ -119,7 +119,7 @@ pub fn committee() -> Committee {
         anchor: None,
         members,
         era: Default::default(),
-        ruleset: keel_proof::Ruleset::FIRST,
+        ruleset: keel_proof::Ruleset::V0,
         tail: Default::default(),
     }
 }
@@ -203,7 +203,7 @@ pub fn server() -> Server {
 }
 
 pub fn plan() -> RingPlan {
-    RingPlan { ring: RING, appointment: None, ruleset: Ruleset::FIRST, members: vec![MEMBER] }
+    RingPlan { ring: RING, appointment: None, ruleset: Ruleset::V0, members: vec![MEMBER] }
 }
 
 pub fn founding() -> Founding {
@@ -300,7 +300,7 @@ pub fn holdings() -> Holdings {
     };
     Holdings {
         set_aside: 1,
-        level: Ruleset::FOURTH,
+        level: Ruleset::V3,
         old_clients: vec![USER],
         clock: TIME,
         space: Some(Space { free: 3, total: 4 }),

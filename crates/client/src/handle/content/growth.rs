@@ -43,7 +43,7 @@ impl User {
             Ok(_) | Err(Error::Denied) => return Ok(None),
             Err(error) => return Err(error),
         };
-        let counts_once = latest.certificate.header.ruleset >= Ruleset::SECOND;
+        let counts_once = latest.certificate.header.ruleset >= Ruleset::V1;
         Ok(latest.value.and_then(|latest| latest.content).filter(|old| counts_once && old.depth > 0))
     }
 

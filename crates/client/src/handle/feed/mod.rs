@@ -312,7 +312,7 @@ fn keep_vigil(user: User, prefix: &Key, cursor: &Cursor) -> BoxFuture<'static, V
 async fn ask(user: &User, query: FeedQuery, recency: Recency) -> Result<Certified<FeedPage>, Error> {
     let (reading, provenance) = user.ask(&query.key(), Query::Feed(query.into()), None, recency).await?;
     // Versions that are made under those rules have no height.
-    if provenance.certificate.header.ruleset == Ruleset::FIRST {
+    if provenance.certificate.header.ruleset == Ruleset::V0 {
         return Err(Error::Invalid(Invalid::Malformed(
             "the ring has no feed until its servers are upgraded",
         )));

@@ -108,7 +108,7 @@ impl User {
         let (decided, is_new_key) = self.decide_holders(project, grants, added_keys).await?;
         let header = &decided.certificate.header;
         // Under an earlier ruleset, no entry would keep a note from undoing a later decision.
-        let is_noted = decided.value.is_applied() && header.ruleset >= Ruleset::FOURTH;
+        let is_noted = decided.value.is_applied() && header.ruleset >= Ruleset::V3;
         let kept = grants.iter().filter(|(_, right)| is_noted && *right >= Some(Right::Read));
         let noted = self.note_rights(PlaceOfRight::Project(project), kept.copied().collect(), header).await;
         self.await_decision(project, &decided).await?;

@@ -109,7 +109,7 @@ impl<'a> Plan<'a> {
     }
 
     fn places_whole_rings(&self) -> bool {
-        self.situation.catalog.ruleset >= Ruleset::FOURTH
+        self.situation.catalog.ruleset >= Ruleset::V3
     }
 
     /// Replaces dead members. A repair does not wait for moves for load: those do not count against its limit, and

@@ -1,4 +1,4 @@
-//! How rulesets before [`FOURTH`](keel_proof::Ruleset::FOURTH) evened out a site. It is kept so that their blocks replay
+//! How rulesets before [3](keel_proof::Ruleset::V3) evened out a site. It is kept so that their blocks replay
 //! (rule E5).
 
 use std::cmp::Reverse;
