@@ -131,8 +131,10 @@ impl Ruleset {
     pub const V2: Self = Self(2);
     /// The rules of Keel 0.3.
     pub const V3: Self = Self(3);
+    /// The rules of Keel 0.4.
+    pub const V4: Self = Self(4);
     /// The latest rules that this build knows, and so its level. A new cluster begins there.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
     /// The lowest level of a cluster. A ring under earlier rules goes on to these with no order (rule E5).
     pub const FIRST_LEVEL: Self = Self::V3;
     /// The level after this build's, with which tests rehearse an upgrade. No release runs at it.
