@@ -12,7 +12,7 @@ use keel_proof::{
 
 use super::agreed::Agreed;
 use super::placing::Placing;
-use super::plan::Plan;
+use super::plan::{Plan, Ring};
 
 /// Extra lifetime for a report. A survey waits some seconds for a server that does not answer, and the report may
 /// then wait for a new leader.
@@ -46,7 +46,7 @@ pub struct Situation<'a> {
 pub struct Balancer {
     last_step: Time,
     pub(super) rings: BTreeMap<RingId, RingHistory>,
-    pub(super) servers: BTreeMap<ServerId, ServerHistory>,
+    servers: BTreeMap<ServerId, ServerHistory>,
     /// The decisions that are being carried out. A ring has at most one.
     pub(super) open: BTreeMap<RingId, Decision>,
     /// It has a note of its own, which earlier rules lack.
@@ -113,13 +113,13 @@ impl BorshDeserialize for Measured {
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct ServerHistory {
+struct ServerHistory {
     silent_since: Option<Time>,
     /// Whether the server has been silent for as long as the policy allows.
-    pub is_dead: bool,
+    is_dead: bool,
     /// A server that died and came back, or that failed to take a seat, gets no seat for a while. So it cannot keep
     /// seats moving.
-    pub failures: Backoff,
+    failures: Backoff,
 }
 
 /// A wait that doubles each time.
@@ -227,7 +227,9 @@ impl Balancer {
             }
         }
         if !policy.paused {
-            let (new, destinations) = Plan::new(situation, &committees, &agreed, self).decide();
+            let joined = committees.iter().filter_map(|(id, it)| Some((*id, Ring::of(it, self)?)));
+            let rings = BTreeMap::from_iter(joined);
+            let (new, destinations) = Plan::new(situation, &rings, &agreed, self).decide();
             self.placing.destinations = destinations;
             for decision in new {
                 self.open.insert(decision.change.ring(), decision.clone());
@@ -269,10 +271,13 @@ impl Balancer {
     ) -> Vec<Decision> {
         let mut closed = Vec::new();
         for (ring, decision) in std::mem::take(&mut self.open) {
-            let committee = committees[&ring];
-            let status = match &decision.change {
-                Change::Split(split) => self.follow_split(situation, split, committee),
-                Change::Seat(member_change) => self.follow_move(situation, member_change, committee, agreed),
+            let status = match (committees.get(&ring), &decision.change) {
+                // A recovery has dropped the split that made this ring (rule F6).
+                (None, _) => Status::Abandoned,
+                (Some(committee), Change::Split(split)) => self.follow_split(situation, split, committee),
+                (Some(committee), Change::Seat(change)) => {
+                    self.follow_move(situation, change, committee, agreed)
+                }
             };
             if status == Status::Open {
                 self.open.insert(ring, decision);
@@ -348,11 +353,9 @@ impl Balancer {
         })
     }
 
-    /// The updates a second that the ring has had on average, as far as it has kept them up for [`SURGE_PERIODS`].
-    pub(super) fn lasting_rate(&self, ring: RingId) -> u32 {
-        let history = &self.rings[&ring];
-        let kept_up = self.placing.troughs.get(&ring).map_or(0, |troughs| troughs.lasting());
-        kept_up.min(history.load().updates_per_s)
+    /// Whether the server must wait before it gets another seat.
+    pub(super) fn is_backing_off(&self, server: ServerId, now: Time) -> bool {
+        self.servers.get(&server).is_some_and(|history| !history.failures.is_over(now))
     }
 
     pub(super) fn is_dead(&self, server: ServerId) -> bool {

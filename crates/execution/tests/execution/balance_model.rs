@@ -661,3 +661,36 @@ fn data_moves_on_to_the_next_group_before_small_disks_fill() {
     let moved = model.sizes.keys().filter(|ring| model.committees[ring].members[0].server.0 >= SITES);
     assert!((3..=4).contains(&moved.count()));
 }
+
+#[test]
+fn a_decision_about_a_ring_whose_split_a_recovery_has_dropped_is_abandoned() {
+    let mut model = Model::new(2, 0);
+    let ring = model.ring_at(0);
+    let whole = model.committees[&ring].clone();
+    let child = ring.child_ring(&whole.range);
+    model.rates.insert(ring, 12_000);
+    for _ in 0..100 {
+        if !model.open.contains_key(&child) {
+            model.run_periods(1);
+        }
+    }
+    let open = model.open.remove(&child).expect("the child ring is split or moved in turn");
+    model.open.clear();
+    let before = model.decided.len();
+
+    model.rates.clear();
+    let epoch = Epoch(model.committees[&ring].epoch.0 + 1000);
+    model.announce(Committee { era: Era(1), epoch, ..whole });
+    let catalog = model.committees[&RingId::CATALOG].clone();
+    let living = Vec::from_iter(model.directory.committees(&catalog).into_keys());
+    model.committees.retain(|ring, _| living.contains(ring));
+    assert!(!model.committees.contains_key(&child));
+
+    let reports = Vec::from_iter(catalog.servers().map(|it| (model.now, model.report_of(it, false))));
+    let situation =
+        Situation { directory: &model.directory, catalog: &catalog, policy: &model.policy, now: model.now };
+    let ended = model.balancer.step(situation, &reports);
+    assert!(ended.contains(&Decision { status: Status::Abandoned, ..open }), "{ended:?}");
+    model.run(10);
+    assert!(model.decided[before..].iter().all(|it| it.change.ring() != child));
+}

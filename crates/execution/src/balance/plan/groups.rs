@@ -5,9 +5,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use keel_proof::balance::{Limits, Reason, median};
-use keel_proof::{NextMember, RingId, Server, ServerId, SiteId};
+use keel_proof::{NextMember, Server, ServerId, SiteId};
 
-use super::{FULL_RING, LEAST_GAP, Plan, SPARE_BYTES, total};
+use super::{FULL_RING, LEAST_GAP, Plan, Ring, SPARE_BYTES, Seat, total};
 
 /// No ring sets out while a split is this many periods away, or less. Its halves may be the better ones to move.
 const SPLIT_AWAITED_PERIODS: u32 = 2;
@@ -28,21 +28,23 @@ struct Weight {
 
 impl<'a> Plan<'a> {
     pub(super) fn move_rings(&mut self) {
-        self.destinations.retain(|ring, _| self.committees.contains_key(ring));
+        self.destinations.retain(|ring, _| self.rings.contains_key(ring));
         let (groups, open) = (self.situation.directory.groups(), self.open_groups());
         let may_set_out = open > 1 && !self.awaits_split();
         while may_set_out
             && self.destinations.len() + self.under_way(&[Reason::DeadServer]) < self.limits.at_once as usize
             && let Some((ring, joiners)) = self.best_move(&groups, open)
         {
-            let mut members = self.committees[&ring].next_members();
-            for (place, joiner) in joiners {
-                members[place] = joiner.into();
-            }
-            self.destinations.insert(ring, members);
+            let joiner_at = |place| joiners.iter().find(|(at, _)| *at == place);
+            let members = ring.committee.next_members().into_iter().enumerate();
+            let members =
+                members.map(|(place, member)| joiner_at(place).map_or(member, |(_, it)| (*it).into()));
+            self.destinations.insert(ring.id, members.collect());
         }
-        for ring in Vec::from_iter(self.destinations.keys().copied()) {
-            self.take_next_step(ring);
+        for (id, destination) in self.destinations.clone() {
+            if let Some(ring) = self.rings.get(&id) {
+                self.take_next_step(ring, &destination);
+            }
         }
     }
 
@@ -58,12 +60,12 @@ impl<'a> Plan<'a> {
     }
 
     fn lasting_updates(&self) -> u64 {
-        self.committees.keys().map(|ring| u64::from(self.history.lasting_rate(*ring))).sum()
+        self.rings.values().map(|ring| u64::from(ring.lasting_rate)).sum()
     }
 
     /// How many groups the lasting load needs, of those that there are.
     fn open_groups(&self) -> usize {
-        let bytes = self.committees.keys().map(|ring| self.history.rings[ring].load().bytes);
+        let bytes = self.rings.values().map(|ring| ring.load().bytes);
         let work = self.lasting_updates() * FULL_RING / u64::from(self.limits.ring_updates_per_s);
         let size = bytes.fold(0, u64::saturating_add).saturating_mul(FULL_RING) / self.full_bytes;
         let all = self.situation.directory.groups().values().map(Vec::len).max().unwrap_or(1);
@@ -74,8 +76,8 @@ impl<'a> Plan<'a> {
     /// those of the catalog's members, so no f of them can choose it.
     pub(super) fn bytes_of_a_full_ring(&self) -> u64 {
         let disk = |server: ServerId| {
-            let rings = self.committees.values().filter(|committee| committee.member(server).is_ok());
-            let held = rings.map(|committee| self.history.rings[&committee.ring].load().bytes);
+            let rings = self.rings.values().filter(|ring| ring.committee.member(server).is_ok());
+            let held = rings.map(|ring| ring.load().bytes);
             held.fold(self.agreed.free_bytes(server), u64::saturating_add)
         };
         let usual = median(self.situation.catalog.servers().map(disk)).unwrap_or(u64::MAX);
@@ -87,9 +89,9 @@ impl<'a> Plan<'a> {
         &self,
         groups: &BTreeMap<SiteId, Vec<&'a Server>>,
         open: usize,
-    ) -> Option<(RingId, Joiners<'a>)> {
+    ) -> Option<(&'a Ring<'a>, Joiners<'a>)> {
         let weights = self.weights();
-        let movable = self.committees.keys().copied().filter(|ring| self.may_set_out(*ring));
+        let movable = self.rings.values().filter(|ring| self.may_set_out(ring));
         let moves = movable.flat_map(|ring| (0..open).map(move |group| (ring, group)));
         let gains = moves.filter_map(|(ring, group)| {
             let mut joiners = self.other_members_in(groups, group, ring);
@@ -98,7 +100,7 @@ impl<'a> Plan<'a> {
             joiners.retain(|(_, joiner)| self.may_take_seat(joiner.id, ring));
             Some((self.gain(&weights, ring, &joiners)?, Reverse(group), ring, joiners))
         });
-        let (_, _, ring, joiners) = gains.max_by_key(|(gain, group, ring, _)| (*gain, *group, *ring))?;
+        let (_, _, ring, joiners) = gains.max_by_key(|(gain, group, ring, _)| (*gain, *group, ring.id))?;
         Some((ring, joiners))
     }
 
@@ -106,23 +108,22 @@ impl<'a> Plan<'a> {
     fn awaits_split(&self) -> bool {
         let (now, patience) = (self.situation.now, self.limits.period() * SPLIT_AWAITED_PERIODS);
         let most_updates = self.most_updates();
-        self.committees.keys().any(|ring| {
-            let history = &self.history.rings[ring];
-            let is_new = self.history.open.get(ring).is_none_or(|open| now.since(open.time) < patience);
-            let is_splitting = matches!(self.reason_of(*ring), Some(Reason::TooBusy | Reason::TooLarge));
+        self.rings.values().any(|ring| {
+            let history = ring.history;
+            let is_new = ring.open.is_none_or(|open| now.since(open.time) < patience);
+            let is_splitting = matches!(self.reason_of(ring), Some(Reason::TooBusy | Reason::TooLarge));
             let is_pausing = !history.splits.is_over(now) && history.splits.is_over(now + patience);
-            let is_in_doubt = !history.is_measured() || self.reason_to_split(*ring, most_updates).is_some();
+            let is_in_doubt = !history.is_measured() || self.reason_to_split(ring, most_updates).is_some();
             is_splitting && is_new || is_pausing && is_in_doubt
         })
     }
 
-    fn may_set_out(&self, ring: RingId) -> bool {
-        let history = &self.history.rings[&ring];
-        (self.history.lasting_rate(ring) > 0 || history.load().bytes > 0)
-            && history.resting.is_empty()
-            && !self.destinations.contains_key(&ring)
+    fn may_set_out(&self, ring: &Ring) -> bool {
+        (ring.lasting_rate > 0 || ring.load().bytes > 0)
+            && ring.history.resting.is_empty()
+            && !self.destinations.contains_key(&ring.id)
             && self.is_settled(ring)
-            && !self.committees[&ring].servers().any(|server| self.agreed.is_silent(server))
+            && !ring.committee.servers().any(|server| self.agreed.is_silent(server))
     }
 
     /// The group's primaries at this ring's sites, but for those that are its members already (rule B2).
@@ -130,28 +131,30 @@ impl<'a> Plan<'a> {
         &self,
         groups: &BTreeMap<SiteId, Vec<&'a Server>>,
         group: usize,
-        ring: RingId,
+        ring: &Ring,
     ) -> Joiners<'a> {
-        let members = self.committees[&ring].members.iter().enumerate();
+        let members = ring.committee.members.iter().enumerate();
         let joiners = members.filter_map(|(place, member)| {
             let here = groups.get(&member.site)?;
-            Some((place, here[group % here.len()])).filter(|(_, joiner)| joiner.id != member.server)
+            let joiner = *here.get(group.checked_rem(here.len())?)?;
+            Some((place, joiner)).filter(|(_, joiner)| joiner.id != member.server)
         });
         joiners.collect()
     }
 
-    fn may_take_seat(&self, server: ServerId, ring: RingId) -> bool {
+    fn may_take_seat(&self, server: ServerId, ring: &Ring) -> bool {
         !self.agreed.has_long_history(server) && self.may_join(server, ring)
     }
 
     /// Rule B5: by how much this move lowers the sum of the squares of the primaries' weights. `None` unless it narrows a wide
     /// gap. A ring that is small beside both the gap and the leavers' other seats is not worth its epochs.
-    fn gain(&self, Weights(weights): &Weights, ring: RingId, joiners: &Joiners) -> Option<u128> {
+    fn gain(&self, Weights(weights): &Weights, ring: &Ring, joiners: &Joiners) -> Option<u128> {
         let (mut moved, mut high, mut low, mut doubt, mut seats) = (0u64, 0u64, 0u64, 0u64, 0u64);
         let mut gain = 0i128;
         for (place, joiner) in joiners {
-            let leaver = *weights.get(&self.committees[&ring].members[*place].server)?;
-            let (joiner, weight) = (weights[&joiner.id], self.weight(ring, *place));
+            let leaver = *weights.get(&ring.committee.members.get(*place)?.server)?;
+            let joiner = *weights.get(&joiner.id)?;
+            let weight = self.weight(ring, *place);
             moved = moved.saturating_add(weight);
             high = high.saturating_add(leaver.total);
             low = low.saturating_add(joiner.total);
@@ -167,31 +170,31 @@ impl<'a> Plan<'a> {
     }
 
     fn weights(&self) -> Weights {
-        let weigh = |(server, seats): (ServerId, Vec<(RingId, u64)>)| {
+        let weigh = |(server, seats): (ServerId, Vec<Seat>)| {
             (server, Weight { total: total(&seats), doubt: self.doubt(&seats), seats: seats.len() as u64 })
         };
         Weights(self.seats_by_server().into_iter().map(weigh).collect())
     }
 
     /// Orders the next seats of a moving ring, the leader's first. A seat that its joiner may no longer take stays.
-    fn take_next_step(&mut self, ring: RingId) {
+    fn take_next_step(&mut self, ring: &Ring, destination: &[NextMember]) {
         if !self.is_settled(ring) {
             return;
         }
         let directory = self.situation.directory;
         let mut steps = Vec::new();
-        for member in &self.committees[&ring].members {
-            let next = self.destinations[&ring].iter().find(|next: &&NextMember| next.site == member.site);
+        for member in &ring.committee.members {
+            let next = destination.iter().find(|next| next.site == member.site);
             let joiner = next.and_then(|next| directory.servers.get(&next.server));
             steps.extend(
                 joiner.filter(|it| self.may_take_seat(it.id, ring)).map(|joiner| (member.server, joiner)),
             );
         }
         if steps.is_empty() {
-            self.destinations.remove(&ring);
+            self.destinations.remove(&ring.id);
         }
         for (leaver, joiner) in steps {
-            if self.joiners(ring).count() < self.most_leavers(ring) && self.is_free_to_copy(joiner.id) {
+            if self.joiners(ring).count() < ring.most_leavers() && self.is_free_to_copy(joiner.id) {
                 self.reseat(ring, leaver, joiner, Reason::UnevenLoad);
             }
         }
