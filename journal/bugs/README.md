@@ -78,6 +78,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 
 ## Fixed, no bug, or a limit
 
+- [AG1](AG1.md): after a recovery dropped a split, the catalog's members crashed over and over
 - [B1](B1.md): over 64 MiB of prepared blocks with no certificate stopped a ring for good
 - [B2](B2.md): a recovery from a handover dropped what the next epoch had saved
 - [B3](B3.md): a ring that was lost just at a handover was never recovered, though the leaver had it all
