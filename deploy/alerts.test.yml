@@ -46,6 +46,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, ring: "1" }
             exp_annotations: { summary: "A member of ring 1 signed two headers. Run `keel admin evidence list`." }
+  - name: whatever the status finds becomes a ticket if it lasts, and no server can cancel it
+    interval: 1m
+    input_series:
+      - { series: 'keel_status_exit_code{job="keel-status"}', values: '0x9 8x5 5x5 8x10' }
+      - { series: 'keel_status_exit_code{job="keel",instance="liar"}', values: '8x9 0x22' }
+    alert_rule_test:
+      - { alertname: KeelNeedsAttention, eval_time: 20m, exp_alerts: [] }
+      - alertname: KeelNeedsAttention
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "`keel status` has not said that all is well for 15 minutes. Its first lines say why." }
   - name: a look that hangs pages, and no server can stand in for it
     interval: 1m
     input_series:

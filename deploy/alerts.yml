@@ -25,6 +25,11 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations: { summary: "`keel status --metrics` is not running, so no alert can tell whether the rings save." }
+      - alert: KeelNeedsAttention
+        expr: max(keel_status_exit_code{job="keel-status"}) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "`keel status` has not said that all is well for 15 minutes. Its first lines say why." }
       - alert: KeelContentLacking
         expr: max without (alertname, severity) (keel_ring_lacking_versions > 0)
         for: 15m

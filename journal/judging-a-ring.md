@@ -3,7 +3,7 @@
 **Decided.** `keel status` and `keel admin recover` take a ring as working only if it certifies a new header while they watch, for up
 to 10 s. With a member absent, it must also decide a test request (`admin/src/liveness.rs`). A recovery also uses members that have data and no key (`admin/src/recover/mod.rs`). A move gives up
 when its joiners stall (`admin/src/moves.rs`). Only the chosen options were built.
-**Status:** holds, but those two tests are no longer enough: a ring also counts as stopped if f+1 members say that its leader holds requests back ([K11](bugs/K11.md)).
+**Status:** holds, but those two tests are no longer enough: a ring also counts as stopped if f+1 members say that its leader holds requests back ([K11](bugs/K11.md)). And the status now [tests every ring](one-verdict.md).
 
 ## The problem
 

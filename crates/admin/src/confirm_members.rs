@@ -56,15 +56,17 @@ impl Operator<Remote> {
         // The operator may have seen what the recovery dropped.
         let user = &self.user().past_losses();
         let projects = user.projects(Recency::Fresh).await?;
-        let parts = projects.iter().flat_map(|project| {
-            let holders = rings.iter().filter(|ring| ring.range.meets(project.id));
-            holders.map(move |ring| (project, ring.range.first_key(project.id)))
-        });
-        let ask = async |(project, key)| {
-            user.is_confirmed_at(&key, Recency::Fresh).await.map(|shown| (project, shown.value))
-        };
+        let mut reads = Vec::new();
+        for project in &projects {
+            for ring in rings.iter().filter(|ring| ring.range.meets(project.id)) {
+                let key = ring.range.first_key(project.id);
+                reads.push(async move {
+                    user.is_confirmed_at(&key, Recency::Fresh).await.map(|shown| (project, shown.value))
+                });
+            }
+        }
         let shown: Vec<(&Project, bool)> =
-            stream::iter(Vec::from_iter(parts)).map(ask).buffered(PROJECTS_AT_ONCE).try_collect().await?;
+            stream::iter(reads).buffered(PROJECTS_AT_ONCE).try_collect().await?;
         let unconfirmed = shown.into_iter().filter(|(_, is_confirmed)| !is_confirmed);
         Ok(BTreeMap::from_iter(unconfirmed.map(|(it, _)| (&it.name, it.clone()))).into_values().collect())
     }

@@ -5,6 +5,9 @@
 //! a test request, or to some other request meanwhile. The second case is allowed because the test request has only
 //! an unknown client's share, and an overloaded ring must not be taken for stopped.
 //!
+//! Members that all vote can still refuse every request, as when their clocks are wrong together. No recovery cures
+//! that, so a recovery tests only the rings with absent members. The status tests every ring.
+//!
 //! A leader can pass all that by ordering only the test request, or junk of its own. So a ring has also stopped if
 //! f+1 members, and so an honest member, say that their leader holds back the requests that they guarantee.
 
@@ -12,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use keel_proof::{Epoch, Member, Op, Position, RingId, ServerId, Time};
+use keel_proof::{Committee, Epoch, Member, Op, Position, RingId, ServerId, Time};
 
 use crate::{Operator, RingSurvey, Survey, Transport};
 
@@ -35,6 +38,8 @@ pub struct Watched {
     /// When that survey began.
     pub asked: Time,
     pub stopped: BTreeMap<RingId, Stoppage>,
+    /// The rings that gave no outcome to our test request. Those that served others meanwhile have not stopped.
+    pub unanswered: BTreeSet<RingId>,
 }
 
 /// How a ring has stopped.
@@ -54,20 +59,35 @@ impl<T: Transport> Operator<T> {
     /// count as absent even if they answer.
     pub async fn watch(&self, first: &Survey, rings: &[RingId], lost: &[ServerId]) -> Watched {
         let is_absent = |server| lost.contains(&server) || !first.voting.contains_key(&server);
+        self.watch_and_test(first, rings, lost, |committee| committee.servers().any(is_absent)).await
+    }
+
+    /// As [`Self::watch`], for every ring of `first`, and with a test request to each.
+    pub async fn watch_all(&self, first: &Survey) -> Watched {
+        self.watch_and_test(first, &Vec::from_iter(first.rings.keys().copied()), &[], |_| true).await
+    }
+
+    async fn watch_and_test(
+        &self,
+        first: &Survey,
+        rings: &[RingId],
+        lost: &[ServerId],
+        is_tested: impl Fn(&Committee) -> bool,
+    ) -> Watched {
         let committees = rings.iter().filter_map(|id| first.rings.get(id)).map(RingSurvey::committee);
-        let tests =
-            committees.filter(|committee| committee.servers().any(is_absent)).map(async |committee| {
-                // The test request is an empty list of appointments. It changes nothing, and anyone may submit it.
-                let is_decided =
-                    self.transport.is_decided(committee.range.start.clone(), Op::Appoint(Vec::new()));
-                (!is_decided.await).then_some(committee.ring)
-            });
+        let tests = committees.filter(|committee| is_tested(committee)).map(async |committee| {
+            // The test request is an empty list of appointments. It changes nothing, and anyone may submit it.
+            let is_decided =
+                self.transport.is_decided(committee.range.start.clone(), Op::Appoint(Vec::new()));
+            (!is_decided.await).then_some(committee.ring)
+        });
         let (mut watched, undecided) = join(self.await_new_headers(first, rings), join_all(tests)).await;
         let undecided = Vec::from_iter(undecided.into_iter().flatten());
         if undecided.iter().any(|ring| !watched.stopped.contains_key(ring)) {
             (watched.asked, watched.survey) = (self.transport.now(), self.survey().await);
         }
         for ring in undecided {
+            watched.unanswered.insert(ring);
             let now = watched.survey.rings.get(&ring);
             if !now.is_some_and(|now| now.has_decided_requests_since(&first.rings[&ring])) {
                 watched.stopped.entry(ring).or_insert(Stoppage::NoOutcome);
@@ -133,7 +153,7 @@ impl<T: Transport> Operator<T> {
             });
             if stopped.is_empty() || asked >= until {
                 let stopped = stopped.into_iter().map(|ring| (ring, Stoppage::NoNewHeader)).collect();
-                return Watched { survey, asked, stopped };
+                return Watched { survey, asked, stopped, unanswered: BTreeSet::new() };
             }
             let now = self.transport.now();
             self.transport.pause((now.since(began) / 2).min(until.since(now)).max(POLL)).await;

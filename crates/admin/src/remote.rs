@@ -184,7 +184,9 @@ impl Transport for Remote {
 
     async fn is_decided(&self, key: Key, op: Op) -> bool {
         let Ok(request) = self.user.prepare(key, op) else { return false };
-        matches!(tokio::time::timeout(STOPPED_AFTER, self.user.submit(&request)).await, Ok(Ok(_)))
+        // The user's own patience may be shorter.
+        let user = self.user.with_patience(STOPPED_AFTER);
+        matches!(tokio::time::timeout(STOPPED_AFTER, user.submit(&request)).await, Ok(Ok(_)))
     }
 
     async fn pause(&self, time: Duration) {

@@ -1,34 +1,30 @@
 //! The cluster's status, as `keel status` shows it. Figures under `claimed` are what servers say of themselves, and
 //! are not verified.
 
-use std::collections::BTreeMap;
+mod balancing;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_client::Recency;
+use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::{Epoch, EpochChange, RingId, Role, Server, ServerId, Time};
-use keel_wire::admin::{Activity, Doubt, Handicap, Holdings};
+use keel_wire::admin::{Activity, Doubt, Handicap, Holdings, STALE, Staleness};
 use serde::Serialize;
+use tokio::time::timeout;
 
 use crate::propagation::{self, Lack};
 use crate::survey::Seat;
+use crate::words;
 use crate::{Operator, Progress, Remote, RingSurvey, STOPPED_AFTER, Stage, Stoppage, Survey, Watched};
-use crate::{balance, words};
 
 /// A disk that is fuller than this has no room to take over a lost server's seats.
 pub const FULL_PERCENT: u64 = 85;
 
-/// A server counts as lagging once its newest header is this much older than the ring's. A ring certifies a header
-/// every second.
-const STALE: Duration = Duration::from_secs(10);
+/// A ring refuses every request from a machine whose clock is off by twice this, and slow ones before that.
+const CLOCKS_APART: Duration = Duration::from_secs(REQUEST_LIFETIME.as_secs() / 4);
 
 /// For this long after a handover, by the ring's own time, a member may not have heard of it.
 const HANDOVER: Duration = Duration::from_secs(3);
-
-/// How long a balancing decision is still shown after it was made.
-const LATELY: Duration = Duration::from_secs(600);
-
-/// The status must not wait long for a catalog that has stopped.
-const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How many characters of a server's version are shown.
 const VERSION_LENGTH: usize = 24;
@@ -60,8 +56,7 @@ pub struct Ring {
     pub faults: usize,
     pub epoch: u64,
     pub members: Vec<String>,
-    /// Whether the ring certified a new header while we watched, gave an outcome to any test request, and holds back
-    /// no request that its members know of.
+    /// Whether no finding says that the ring has stopped.
     pub saving: bool,
     /// The height, age and leader of the newest certificate that any member showed.
     pub height: Option<u64>,
@@ -109,104 +104,61 @@ pub struct Finding {
 /// Collects the findings.
 struct Judge<'a> {
     operator: &'a Operator<Remote>,
+    watched: &'a Watched,
     survey: &'a Survey,
     holdings: &'a AllHoldings,
-    asked: Time,
     full_percent: u64,
     findings: Vec<Finding>,
 }
 
 impl Status {
-    pub fn of(
+    /// Watches every ring for up to [`STOPPED_AFTER`], and then judges the cluster. Also returns the last survey.
+    pub async fn look(operator: &Operator<Remote>, full_percent: u64) -> (Self, Survey) {
+        let watched = operator.watch_all(&operator.survey().await).await;
+        let servers = Vec::from_iter(operator.directory().servers.keys().copied());
+        let holdings = operator.holdings(&servers).await;
+        (Self::of(operator, &watched, &holdings, full_percent).await, watched.survey)
+    }
+
+    /// The one verdict, which the command, its metrics and the cluster's page all show.
+    pub(crate) async fn of(
         operator: &Operator<Remote>,
-        &Watched { ref survey, asked, ref stopped }: &Watched,
+        watched: &Watched,
         holdings: &AllHoldings,
         full_percent: u64,
     ) -> Self {
-        let directory = operator.directory();
-        let mut judge = Judge { operator, survey, holdings, asked, full_percent, findings: Vec::new() };
+        let (directory, survey) = (operator.directory(), &watched.survey);
+        let mut judge = Judge { operator, watched, survey, holdings, full_percent, findings: Vec::new() };
+        judge.lost_rings().await;
         let servers: Vec<_> = directory.servers.values().map(|server| judge.server(server)).collect();
         for text in mixed_versions(&servers) {
             judge.find(Severity::Fine, false, None, text);
         }
         judge.levels(&servers);
-        let rings = survey
-            .rings
-            .values()
-            .map(|ring| judge.ring(ring, stopped.get(&ring.committee().ring).copied()))
-            .collect();
+        let mut rings = Vec::from_iter(survey.rings.values().map(|ring| judge.ring(ring)));
+        judge.unconfirmed().await;
+        judge.propagation().await;
+        judge.balancing().await;
         let mut findings = judge.findings;
         findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
+        let stopped = stopped_rings(&findings);
+        for ring in &mut rings {
+            ring.saving = !stopped.contains(ring.ring.as_str());
+        }
         let verdict = findings.first().map_or(Severity::Fine, |finding| finding.severity);
         let level = directory.level().0;
         Self { cluster: directory.founding.name.clone(), level, verdict, rings, servers, findings }
     }
 
-    /// Adds the rings that lack a change which another ring has decided.
-    pub async fn with_propagation(mut self, operator: &Operator<Remote>, watched: &Watched) -> Self {
-        for (ring, lack) in propagation::check(operator.user(), watched).await {
-            let severity = if lack == Lack::Unknown { Severity::Fine } else { Severity::Degraded };
-            add_finding(&mut self.findings, severity, true, Some(ring), lack.in_words());
-            self.verdict = self.verdict.max(severity);
-        }
-        self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
-        self
-    }
-
-    /// Adds the projects whose members nobody has confirmed since a recovery. Their owners may take weeks, and nothing is
-    /// at risk meanwhile, so the verdict stays.
-    pub async fn with_unconfirmed(mut self, operator: &Operator<Remote>, survey: &Survey) -> Self {
-        let text = match operator.unconfirmed_projects(survey).await {
-            Ok(unconfirmed) if unconfirmed.is_empty() => return self,
-            Ok(unconfirmed) => crate::confirm_members::next_step(&unconfirmed),
-            Err(_) => "could not check whether any project waits for `keel project confirm`".into(),
-        };
-        add_finding(&mut self.findings, Severity::Fine, true, None, text);
-        self
-    }
-
-    /// Adds what automatic balancing is doing, and what it has decided lately. It adds nothing if there is no policy.
-    pub async fn with_balancing(mut self, operator: &Operator<Remote>) -> Self {
-        let directory = operator.directory();
-        let Some(policy) = &directory.policy else { return self };
-        let (severity, text) = match directory.policy_in_force() {
-            None => (
-                Severity::Degraded,
-                "balancing has stopped, since the administrators have changed; run `keel admin balance set`",
-            ),
-            Some(_) if policy.paused => {
-                (Severity::Fine, "balancing is paused; `keel admin balance resume` goes on")
-            }
-            Some(_) => (Severity::Fine, "balancing is on; see `keel admin balance show`"),
-        };
-        self.findings.push(Finding { severity, verified: true, text: text.into(), rings: Vec::new() });
-        let (user, now) = (operator.user().with_patience(CATALOG_PATIENCE), keel_net::now());
-        for decision in
-            balance::decisions(&user, Recency::NEVER_BACKWARD).await.unwrap_or_default().iter().rev()
-        {
-            if decision.status == keel_proof::balance::Status::Open || now.since(decision.time) <= LATELY {
-                let (text, rings) =
-                    (words::decision(directory, decision), vec![decision.change.ring().to_string()]);
-                self.findings.push(Finding { severity: Severity::Fine, verified: true, text, rings });
-            }
-        }
-        self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
-        Self { verdict: self.verdict.max(severity), ..self }
+    /// The rings that are not saving. One that the catalog has lost may be missing from [`Self::rings`].
+    pub fn stopped_rings(&self) -> BTreeSet<&str> {
+        stopped_rings(&self.findings)
     }
 }
 
-/// Adds a finding. The same text in several rings becomes one finding.
-fn add_finding(
-    findings: &mut Vec<Finding>,
-    severity: Severity,
-    verified: bool,
-    ring: Option<RingId>,
-    text: String,
-) {
-    let same = findings.iter().position(|finding| finding.text == text);
-    let at = same.unwrap_or(findings.len());
-    findings.extend(same.is_none().then(|| Finding { severity, verified, text, rings: Vec::new() }));
-    findings[at].rings.extend(ring.map(|ring| ring.to_string()));
+fn stopped_rings(findings: &[Finding]) -> BTreeSet<&str> {
+    let stoppages = findings.iter().filter(|finding| finding.severity == Severity::Stopped);
+    stoppages.flat_map(|finding| &finding.rings).map(String::as_str).collect()
 }
 
 /// Names the servers whose version differs from the most common one. During an upgrade, those are the first to be
@@ -338,8 +290,39 @@ impl Survey {
 }
 
 impl Judge<'_> {
+    /// Adds a finding. The same text in several rings becomes one finding.
     fn find(&mut self, severity: Severity, verified: bool, ring: Option<RingId>, text: String) {
-        add_finding(&mut self.findings, severity, verified, ring, text);
+        let ring = ring.map(|ring| ring.to_string());
+        match self.findings.iter_mut().find(|it| it.severity == severity && it.text == text) {
+            Some(same) => same.rings.extend(ring),
+            None => self.findings.push(Finding { severity, verified, text, rings: Vec::from_iter(ring) }),
+        }
+    }
+
+    async fn lost_rings(&mut self) {
+        for ring in self.operator.lost_rings(self.survey).await {
+            let text = "the catalog has lost it, so its projects cannot be read; run `keel admin recover`";
+            self.find(Severity::Stopped, true, Some(ring), text.into());
+        }
+    }
+
+    /// Reports the rings that lack a change which another ring has decided.
+    async fn propagation(&mut self) {
+        for (ring, lack) in propagation::check(self.operator.user(), self.watched).await {
+            let severity = if lack == Lack::Unknown { Severity::Fine } else { Severity::Degraded };
+            self.find(severity, true, Some(ring), lack.in_words());
+        }
+    }
+
+    /// Reports the projects whose members nobody has confirmed since a recovery. Their owners may take weeks, and nothing is
+    /// at risk meanwhile, so the verdict stays.
+    async fn unconfirmed(&mut self) {
+        let text = match timeout(STOPPED_AFTER, self.operator.unconfirmed_projects(self.survey)).await {
+            Ok(Ok(unconfirmed)) if unconfirmed.is_empty() => return,
+            Ok(Ok(unconfirmed)) => crate::confirm_members::next_step(&unconfirmed),
+            _ => "could not check whether any project waits for `keel project confirm`".into(),
+        };
+        self.find(Severity::Fine, true, None, text);
     }
 
     /// Reports an upgrade that is under way.
@@ -385,16 +368,13 @@ impl Judge<'_> {
         if let Some(used) = disk_used_percent.filter(|used| *used > self.full_percent) {
             self.find(Severity::Degraded, false, None, format!("{name} has used {used}% of its disk"));
         }
-        for held in held.iter().flat_map(|held| &held.rings) {
-            let Some(ring) = self.survey.rings.get(&held.ring) else { continue };
-            let newest = ring.certificate().map_or(Time(0), |certificate| certificate.header.time);
-            if held.served.is_some_and(|(_, stamp)| newest.since(stamp) > STALE) {
-                self.find(
-                    Severity::Degraded,
-                    false,
-                    Some(held.ring),
-                    format!("{name} lags by more than {STALE:?}"),
-                );
+        if let Some(held) = held {
+            self.served(server, held);
+            // Of a member, `members` says so.
+            let is_spare = server.role == Role::Primary && self.survey.seats_of(server.id) == 0;
+            if is_spare && !self.survey.voting.contains_key(&server.id) {
+                let text = format!("a part of {name} does not answer, so it can take no seat");
+                self.find(Severity::Degraded, true, None, text);
             }
         }
 
@@ -413,9 +393,60 @@ impl Judge<'_> {
         }
     }
 
-    fn ring(&mut self, ring: &RingSurvey, stoppage: Option<Stoppage>) -> Ring {
+    /// Reports the rings for which a server has no recent header to answer reads from.
+    fn served(&mut self, server: &Server, holdings: &Holdings) {
+        for held in &holdings.rings {
+            let Some(ring) = self.survey.rings.get(&held.ring) else { continue };
+            let newest = ring.certificate().map_or(Time(0), |certificate| certificate.header.time);
+            // Of a primary's other rings, `members` says more. It also tells a joiner from a member.
+            let is_follower = server.role == Role::Secondary
+                || held.ring == RingId::CATALOG && !ring.seats.contains_key(&server.id);
+            let is_due = is_follower || ring.is(server.id, Activity::Voting);
+            let what = match (held.staleness(newest), held.staleness(holdings.clock)) {
+                (Some(Staleness::Old(_)), _) => format!("lags by more than {STALE:?}"),
+                _ if !is_due || self.watched.stopped.contains_key(&held.ring) => continue,
+                (_, Some(Staleness::NoHeader)) => "has no header yet, and answers no read".into(),
+                (_, Some(Staleness::Old(_))) => {
+                    format!(
+                        "takes its newest header for older than {STALE:?}; check its clock with `keel doctor`"
+                    )
+                }
+                (_, None) => continue,
+            };
+            self.find(Severity::Degraded, false, Some(held.ring), format!("{} {what}", server.name));
+        }
+    }
+
+    /// Whether the ring has just dated a header so far from this machine's time that requests from here may expire.
+    fn has_another_time(&self, ring: &RingSurvey) -> bool {
+        let is_new = self.watched.stopped.get(&ring.committee().ring) != Some(&Stoppage::NoNewHeader);
+        let near = self.watched.asked - CLOCKS_APART..=keel_net::now() + CLOCKS_APART;
+        is_new && ring.certificate().is_some_and(|newest| !near.contains(&newest.header.time))
+    }
+
+    /// Reports a ring that has not shown that it saves.
+    fn liveness(&mut self, ring: &RingSurvey) {
         let (directory, committee) = (self.operator.directory(), ring.committee());
-        let age = ring.certificate().map(|certificate| self.asked.since(certificate.header.time));
+        let is_unanswered = self.watched.unanswered.contains(&committee.ring);
+        let stoppage = self.watched.stopped.get(&committee.ring).copied();
+        if self.has_another_time(ring) {
+            let (severity, effect) = match is_unanswered {
+                true => (Severity::Stopped, "nothing from here is being saved"),
+                false => (Severity::Degraded, "saves from here may expire"),
+            };
+            let text = format!(
+                "its clocks and this machine's are over {CLOCKS_APART:?} apart, so {effect}; run `keel doctor`"
+            );
+            self.find(severity, true, Some(committee.ring), text);
+            if stoppage == Some(Stoppage::NoOutcome) {
+                return;
+            }
+        } else if is_unanswered && stoppage.is_none() {
+            let text = format!(
+                "it serves others, but gave no outcome to a test from here in {STOPPED_AFTER:?}: it is overloaded, or hard to reach"
+            );
+            self.find(Severity::Degraded, true, Some(committee.ring), text);
+        }
         if let Some(stoppage) = stoppage {
             let text = match stoppage {
                 Stoppage::NoNewHeader => {
@@ -435,8 +466,13 @@ impl Judge<'_> {
                 self.find(Severity::Stopped, false, Some(committee.ring), why);
             }
         }
-        let is_out_of_space = self.survey.is_out_of_space(ring);
-        if is_out_of_space {
+    }
+
+    fn ring(&mut self, ring: &RingSurvey) -> Ring {
+        let (directory, committee) = (self.operator.directory(), ring.committee());
+        let age = ring.certificate().map(|certificate| self.watched.asked.since(certificate.header.time));
+        self.liveness(ring);
+        if self.survey.is_out_of_space(ring) {
             let text =
                 "too few of its members have disk space: nothing is being saved; see docs/run/disks.md";
             self.find(Severity::Stopped, false, Some(committee.ring), text.into());
@@ -452,7 +488,7 @@ impl Judge<'_> {
             faults: committee.faults(),
             epoch: committee.epoch.0,
             members: committee.servers().map(|server| directory.server_name(server)).collect(),
-            saving: stoppage.is_none() && !is_out_of_space,
+            saving: false,
             height: ring.certificate().map(|certificate| certificate.header.height.0),
             age_s: age.map(|age| age.as_secs_f64()),
             leader: certificate

@@ -78,10 +78,7 @@ async fn found(folder: &Path) -> Vec<PathBuf> {
 async fn status(folder: &Path) -> Status {
     let user = Profile::open(folder.join("run/profile")).unwrap().connect().unwrap();
     let operator = Operator::remote(user);
-    let survey = operator.survey().await;
-    let watched = operator.watch(&survey, &Vec::from_iter(survey.rings.keys().copied()), &[]).await;
-    let servers = Vec::from_iter(operator.directory().servers.keys().copied());
-    Status::of(&operator, &watched, &operator.holdings(&servers).await, 100)
+    Status::look(&operator, 100).await.0
 }
 
 async fn totals(project: &Project) -> [u64; 5] {

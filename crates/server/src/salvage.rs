@@ -4,7 +4,7 @@
 //! from the cluster's founding. The vote log is replayed by the code that does so at a start.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,10 +12,12 @@ use std::time::Duration;
 use keel_consensus::Consensus;
 use keel_machine::{Branch, Context, Disk, Recovered, Snapshot, TcpFeedback, Uplink};
 use keel_proof::catalog::{Project, Record};
+use keel_proof::removal::Progress;
 use keel_proof::state::State;
 use keel_proof::{Directory, EpochChain, Header, KeyRange, ProjectId, RingId, SecretKey, ServerId, Verifier};
 use keel_store::Checkpoint;
 use keel_store::salvage::Remains;
+use keel_wire::admin::STALE;
 
 use crate::Error;
 use crate::clock::Clock;
@@ -29,6 +31,14 @@ pub struct Salvage {
     pub states: Vec<SalvagedState>,
     /// The rings of which the folder has something, and no state that can be proved and read.
     pub stateless: Vec<RingId>,
+    /// The ranges that hold no project, by a state that is as recent as any in the folder.
+    pub empty: Vec<KeyRange>,
+    /// The keys of every ring that the profile or the folder knows of, but the catalog.
+    pub all_rings: BTreeMap<RingId, KeyRange>,
+    /// The projects that the folder's copy of the catalog lists, and has not erased.
+    pub listed: BTreeSet<ProjectId>,
+    /// Whether that copy is whole, and as recent as any state in the folder. If not, there may be more projects.
+    pub is_list_complete: bool,
     /// The projects' names, as far as the folder has them.
     pub names: BTreeMap<ProjectId, String>,
 }
@@ -69,15 +79,38 @@ impl Salvage {
         for state in proven_states(&remains, directory) {
             found.entry(state.ring).or_default().push(state);
         }
-        let mut salvage = Self { remains, states: Vec::new(), stateless: Vec::new(), names: BTreeMap::new() };
+        let newest = found.values().flatten().map(|it| it.header.time).max().unwrap_or_default();
+        let is_recent =
+            |it: &SalvagedState| it.is_whole && !it.is_superseded && newest.since(it.header.time) <= STALE;
+        let mut salvage = Self {
+            remains,
+            states: Vec::new(),
+            stateless: Vec::new(),
+            empty: Vec::new(),
+            all_rings: BTreeMap::new(),
+            listed: BTreeSet::new(),
+            is_list_complete: false,
+            names: BTreeMap::new(),
+        };
+        let mut directory = directory.clone();
         let mut projects = Vec::new();
         for (ring, states) in found {
             match newest_whole(states) {
-                Some(catalog) if ring == RingId::CATALOG => projects.extend(projects_in_catalog(&catalog)),
+                Some(catalog) if ring == RingId::CATALOG => {
+                    catalog.state.layout().into_iter().flatten().for_each(|record| directory.amend(record));
+                    let erased = BTreeSet::from_iter(erased_in_catalog(&catalog));
+                    let listed = Vec::from_iter(projects_in_catalog(&catalog));
+                    salvage.listed =
+                        listed.iter().map(|it| it.id).filter(|id| !erased.contains(id)).collect();
+                    salvage.is_list_complete = is_recent(&catalog);
+                    projects.extend(listed);
+                }
                 None if ring == RingId::CATALOG => {}
                 Some(found) if found.state.has_projects() == Ok(false) => {
                     if found.is_superseded {
                         salvage.stateless.push(ring);
+                    } else if is_recent(&found) {
+                        salvage.empty.push(found.range);
                     }
                 }
                 Some(found) => {
@@ -88,6 +121,8 @@ impl Salvage {
                 None => salvage.stateless.push(ring),
             }
         }
+        let rings = directory.rings.keys().filter(|ring| **ring != RingId::CATALOG);
+        salvage.all_rings = rings.map(|ring| (*ring, KeyRange::born_in(*ring))).collect();
         salvage.names = names_of(projects);
         salvage.states.sort_by_key(|it| Reverse(it.header.time));
         Ok(salvage)
@@ -208,6 +243,14 @@ fn projects_in_catalog(catalog: &SalvagedState) -> impl Iterator<Item = Project>
     let versions = catalog.state.all_versions(&catalog.range).flatten();
     versions.filter_map(|(_, version)| match Record::from_metadata(&version.metadata)? {
         Record::Project(project) => Some(project),
+        _ => None,
+    })
+}
+
+fn erased_in_catalog(catalog: &SalvagedState) -> impl Iterator<Item = ProjectId> {
+    let latest = catalog.state.readable_files(&catalog.range);
+    latest.filter_map(|(_, version)| match Record::from_metadata(&version.metadata)? {
+        Record::Removal(removal) if removal.progress == Progress::Committed => Some(removal.project),
         _ => None,
     })
 }

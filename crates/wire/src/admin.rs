@@ -1,6 +1,7 @@
 //! What an operator's tools say to a server, and what it reports back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::state::Timeline;
@@ -239,6 +240,26 @@ pub struct HeldRing {
     /// That header's certificate, from which a recovery may go on (rule F3).
     pub certificate: Option<Certificate>,
     pub copy: Option<Copying>,
+}
+
+/// A served header that is older than this is stale, since a ring certifies a header every second.
+pub const STALE: Duration = Duration::from_secs(10);
+
+/// Why a server cannot answer a ring's reads from a recent header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Staleness {
+    NoHeader,
+    Old(Duration),
+}
+
+impl HeldRing {
+    /// Both the server's own health page and the cluster's status go by this.
+    pub fn staleness(&self, now: Time) -> Option<Staleness> {
+        match self.served {
+            None => Some(Staleness::NoHeader),
+            Some((_, stamp)) => (now.since(stamp) > STALE).then(|| Staleness::Old(now.since(stamp))),
+        }
+    }
 }
 
 /// How far a copy of a ring's content has come.

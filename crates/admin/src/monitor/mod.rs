@@ -6,7 +6,7 @@
 mod events;
 mod snapshot;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -137,13 +137,13 @@ impl Monitor {
     async fn watch_rings(&self, rounds: &watch::Sender<Option<Round>>) {
         let mut operator = Arc::new(Operator::remote(self.user.clone()));
         let (asked, survey) = (keel_net::now(), operator.survey().await);
-        let mut previous = Arc::new(Watched { survey, asked, stopped: BTreeMap::new() });
+        let mut previous =
+            Arc::new(Watched { survey, asked, stopped: BTreeMap::new(), unanswered: BTreeSet::new() });
         loop {
             if !operator.directory().has_same_records(&self.user.client().directory()) {
                 operator = Arc::new(Operator::remote(self.user.clone()));
             }
-            let rings = Vec::from_iter(previous.survey.rings.keys().copied());
-            let watched = Arc::new(operator.watch(&previous.survey, &rings, &[]).await);
+            let watched = Arc::new(operator.watch_all(&previous.survey).await);
             let pause = PAUSE.max(PAUSE_PER_SERVER * operator.directory().servers.len() as u32);
             let left = (pause + STOPPED_AFTER).saturating_sub(keel_net::now().since(watched.asked));
             let pulse =
@@ -246,10 +246,10 @@ fn add(total: &mut Lies, more: Lies) {
     more.into_iter().for_each(|(server, lies)| *total.entry(server).or_default() += lies);
 }
 
-/// Each ring's requests a second.
+/// Each ring's requests a second, without the round's own test.
 fn loads(before: &Survey, after: &Survey, between: Duration) -> Vec<f64> {
     let updates = after.rings.iter().filter_map(|(id, ring)| Some(ring.updates_since(before.rings.get(id)?)));
-    updates.map(|updates| updates as f64 / between.max(PAUSE).as_secs_f64()).collect()
+    updates.map(|updates| updates.saturating_sub(1) as f64 / between.max(PAUSE).as_secs_f64()).collect()
 }
 
 async fn milliseconds_for<T>(test: impl Future<Output = Result<T, Error>>) -> Option<f64> {

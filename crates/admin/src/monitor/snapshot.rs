@@ -81,13 +81,7 @@ impl Snapshot {
         };
         Self {
             time: watched.asked,
-            status: Status::of(operator, watched, holdings, FULL_PERCENT)
-                .with_lost_rings(operator, survey)
-                .await
-                .with_propagation(operator, watched)
-                .await
-                .with_balancing(operator)
-                .await,
+            status: Status::of(operator, watched, holdings, FULL_PERCENT).await,
             servers: directory.servers.values().map(state_of).collect(),
             repairs: repairs(survey, holdings),
             evidence_files: survey.evidence_files().collect(),

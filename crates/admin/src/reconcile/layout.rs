@@ -15,7 +15,6 @@ use keel_wire::reply::Reply;
 
 use super::REPAIRS_AN_ORDER;
 use super::repairs::Records;
-use crate::status::{Finding, Severity, Status};
 use crate::{Authority, Error, Heard, Operator, Question, Remote, Survey, Transport};
 
 /// A server keeps one layout for each loss that has not been mended, and the newest. A liar could show any number.
@@ -36,20 +35,6 @@ struct Shown {
     own_ids: BTreeSet<ServerId>,
 }
 
-impl Status {
-    /// Adds the rings that the catalog has lost.
-    pub async fn with_lost_rings(mut self, operator: &Operator<Remote>, survey: &Survey) -> Self {
-        let rings = Vec::from_iter(operator.lost_rings(survey).await.iter().map(RingId::to_string));
-        if !rings.is_empty() {
-            let text = "the catalog has lost it, so its projects cannot be read; run `keel admin recover`";
-            self.verdict = Severity::Stopped;
-            self.findings
-                .insert(0, Finding { severity: self.verdict, verified: true, text: text.into(), rings });
-        }
-        self
-    }
-}
-
 impl Operator<Remote> {
     /// Restores what this profile proves, or a primary, or one of these servers that the profile does not list. It
     /// does nothing if the catalog cannot be read.
@@ -67,7 +52,7 @@ impl Operator<Remote> {
     }
 
     /// The rings that the catalog has lost, and that this profile or a primary proves.
-    async fn lost_rings(&self, survey: &Survey) -> BTreeSet<RingId> {
+    pub(crate) async fn lost_rings(&self, survey: &Survey) -> BTreeSet<RingId> {
         let running =
             Vec::from_iter(self.directory.primaries().filter(|it| survey.voting.contains_key(&it.id)));
         let (directory, shown) = (&self.directory, self.shown_layouts(&running, &[]).await);

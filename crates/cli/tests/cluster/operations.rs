@@ -244,7 +244,7 @@ fn the_targets_for_prometheus_are_the_catalogs_servers() {
 }
 
 /// Starts `keel status --metrics`, and returns its address.
-fn export_status(cluster: &Installation) -> (crate::harness::Process, String) {
+pub fn export_status(cluster: &Installation) -> (crate::harness::Process, String) {
     use std::io::BufRead;
     let mut command = cluster.keel("ann", &["status", "--metrics", "127.0.0.1:0"]);
     let mut exporter = crate::harness::Process(command.stderr(std::process::Stdio::piped()).spawn().unwrap());
@@ -253,7 +253,7 @@ fn export_status(cluster: &Installation) -> (crate::harness::Process, String) {
     (exporter, url.trim_end_matches("/metrics").to_owned())
 }
 
-fn scrape(address: &str) -> String {
+pub fn scrape(address: &str) -> String {
     use std::io::Write;
     let mut stream = std::net::TcpStream::connect(address).unwrap();
     write!(stream, "GET /metrics HTTP/1.1\r\nhost: keel\r\nconnection: close\r\n\r\n").unwrap();

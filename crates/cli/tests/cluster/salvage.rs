@@ -133,6 +133,28 @@ fn a_folder_that_has_a_part_of_a_split_project_names_the_rest_and_fails() {
     assert!((1..4).contains(&fs::read_dir(cluster.path("one/latest/p")).unwrap().count()));
 }
 
+#[test]
+fn a_folder_that_lacks_a_project_of_the_catalog_names_it_and_fails() {
+    let mut cluster = with_a_project();
+    save(&cluster, "keel://p/f", "text");
+    for (project, home) in [("q", "b"), ("r", "c"), ("s", "d")] {
+        succeeds(&mut cluster.keel("una", &["project", "create", project, "--home", home]));
+    }
+    cluster.add(&["d-2"]);
+    // It takes some of the four projects' rings.
+    succeeds(&mut cluster.order(&["rebalance"]));
+    cluster.await_all_well();
+    cluster.stop("d-2", Signal::TERM);
+    let salvaged = cluster.admin(&["salvage", "d-2"]).output().unwrap();
+    let said = String::from_utf8_lossy(&salvaged.stderr);
+    let lacking = said.matches("this folder lacks the project").count();
+    let exported = String::from_utf8_lossy(&salvaged.stdout).matches(": height ").count();
+    assert!(
+        salvaged.status.code() == Some(1) && exported > 0 && exported + lacking == 4,
+        "{salvaged:?}, {said}"
+    );
+}
+
 /// Changes one byte wherever this text is in the folder's files.
 fn spoil(folder: &Path, text: &[u8]) {
     for path in fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()) {

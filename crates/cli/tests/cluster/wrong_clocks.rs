@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use keel_client::Recency;
 use keel_proof::Key;
 
-use crate::harness::{Cluster, Process, eventually, succeeds};
+use crate::harness::{Cluster, Process, STATUS, eventually, succeeds};
 use crate::projects::Shell;
 
 /// The same command with its clock three days ahead.
@@ -18,17 +18,18 @@ fn ahead(command: &Command) -> Command {
     faked
 }
 
+fn serve_ahead(cluster: &Cluster, name: &str) -> Process {
+    let mut command = ahead(cluster.keel(&["serve", "--exit-with-parent"]).arg(cluster.server(name)));
+    Process(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
+}
+
 #[test]
 fn h7_the_members_announce_a_fall_of_their_time_and_a_restore_allows_for_it() {
     let mut cluster = Cluster::start();
     std::fs::write(cluster.folder().join("second"), "second").unwrap();
     let names = Vec::from_iter(cluster.profile().directory().servers.values().map(|it| it.name.clone()));
     cluster.kill_all();
-    let serve = |name: &String| {
-        let mut command = ahead(cluster.keel(&["serve", "--exit-with-parent"]).arg(cluster.server(name)));
-        Process(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
-    };
-    let servers = Vec::from_iter(names.iter().map(serve));
+    let servers = Vec::from_iter(names.iter().map(|name| serve_ahead(&cluster, name)));
     succeeds(&mut ahead(&cluster.keel(&["cp", "second", "keel://demo/hello.txt"])));
     // Waiting closes a server's input, which ends it.
     servers.into_iter().for_each(|mut server| _ = server.0.wait().unwrap());
@@ -51,6 +52,22 @@ fn h7_the_members_announce_a_fall_of_their_time_and_a_restore_allows_for_it() {
     shell.script("echo third > third; keel cp third keel://demo/hello.txt");
     succeeds(&mut cluster.keel(&["restore", "keel://demo/hello.txt", "--at", &moment]));
     assert_eq!(succeeds(&mut cluster.keel(&["cat", "keel://demo/hello.txt"])), "second");
+}
+
+#[test]
+fn a_ring_that_certifies_headers_and_refuses_this_machines_requests_is_not_saving() {
+    let cluster = Cluster::start();
+    let names = Vec::from_iter(cluster.profile().directory().servers.values().map(|it| it.name.clone()));
+    cluster.kill_all();
+    let servers = Vec::from_iter(names.iter().map(|name| serve_ahead(&cluster, name)));
+    eventually("all is well by their own time", || {
+        ahead(&cluster.keel(&STATUS)).output().unwrap().status.success()
+    });
+    let status = cluster.keel(&STATUS).output().unwrap();
+    let said = String::from_utf8_lossy(&status.stdout);
+    assert!(status.status.code() == Some(5) && said.contains("its clocks and this machine's"), "{said}");
+    // Waiting closes a server's input, which ends it.
+    servers.into_iter().for_each(|mut server| _ = server.0.wait().unwrap());
 }
 
 #[test]

@@ -246,6 +246,11 @@ impl Change {
     }
 }
 
+/// Rule B4: the free space that a primary needs to join rings of this size.
+pub fn room_to_copy(bytes: u64) -> u64 {
+    bytes.saturating_mul(2).saturating_add(256 << 20)
+}
+
 /// The median of the figures that a ring's members report, or `None` if there are none. Of 2f+1 figures or more,
 /// the median lies between two honest figures.
 pub fn median<T: Ord + Copy>(figures: impl IntoIterator<Item = T>) -> Option<T> {

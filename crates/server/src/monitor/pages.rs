@@ -4,16 +4,13 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use keel_proof::{RingId, ServerId};
-use keel_wire::admin::{Activity, Handicap, HeldRing, Holdings, SeatReport};
+use keel_wire::admin::{Activity, Handicap, HeldRing, Holdings, SeatReport, Staleness};
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::gauge::{Atomic, ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use crate::metrics::{AlwaysListed, Labelled, Metrics};
-
-/// A served header of this age is unhealthy, since a ring certifies a header every second.
-const STALE: Duration = Duration::from_secs(10);
 
 /// The status of the consensus part and of the reads part. Each is `None` if that part did not answer.
 pub(super) struct Findings {
@@ -42,11 +39,11 @@ impl Findings {
         };
         let followed =
             holdings.rings.iter().filter(|held| held.ring == RingId::CATALOG || !is_left(held.ring));
-        let stale = followed.filter_map(|held| match self.age(held) {
-            None => Some(format!("ring {}: not serving yet", held.ring)),
-            Some(age) => {
-                (age > STALE).then(|| format!("ring {}: its header is {} s old", held.ring, age.as_secs()))
-            }
+        let stale = followed.filter_map(|held| {
+            Some(match held.staleness(holdings.clock)? {
+                Staleness::NoHeader => format!("ring {}: not serving yet", held.ring),
+                Staleness::Old(age) => format!("ring {}: its header is {} s old", held.ring, age.as_secs()),
+            })
         });
         idle.chain(handicaps).chain(stale).collect()
     }
@@ -161,6 +158,8 @@ where
 
 #[cfg(test)]
 mod tests {
+    use keel_wire::admin::STALE;
+
     use super::*;
 
     /// Zeros decode as a member that is allowed to vote, and as a server that holds nothing.

@@ -100,25 +100,57 @@ pub fn excepted(admin_ctx: &AdminCtx, names: &[String]) -> Result<Vec<ServerId>>
     Ok(ids)
 }
 
-/// Stops the balancer from giving new seats to servers that are being drained. The drain goes on even if this
-/// fails.
-pub async fn except(admin_ctx: &AdminCtx, servers: &[ServerId]) {
+/// How a command changes the policy's list of the servers and sites that get no seats.
+#[derive(Clone, Copy)]
+pub enum Exceptions<'a> {
+    Add(&'a [ServerId]),
+    Remove(&'a [ServerId]),
+}
+
+/// Has balancing go by what a command does to some servers' seats. The command goes on even if this fails.
+pub async fn amend(admin_ctx: &AdminCtx, exceptions: Exceptions<'_>) {
     // The plan may have waited for its answer, and someone may have changed the policy meanwhile.
     _ = admin_ctx.user_ctx.user.client().refresh_layout().await;
     let operator = Operator::remote(admin_ctx.user_ctx.user.clone());
-    let Some(mut policy) = operator.directory().policy_in_force().cloned() else { return };
-    let new = Vec::from_iter(servers.iter().copied().filter(|id| policy.except.insert(*id)));
-    if new.is_empty() {
-        return;
+    if let Some(mut policy) = operator.directory().policy_in_force().cloned() {
+        let changed: Vec<_> = match exceptions {
+            Exceptions::Add(ids) => ids.iter().copied().filter(|id| policy.except.insert(*id)).collect(),
+            Exceptions::Remove(ids) => ids.iter().copied().filter(|id| policy.except.remove(id)).collect(),
+        };
+        if !changed.is_empty() {
+            let names = keel_admin::words::excepted(admin_ctx.directory(), changed);
+            match (publish(admin_ctx, &operator, policy).await, exceptions) {
+                (Ok(()), Exceptions::Add(_)) => {
+                    say!(
+                        "Balancing now gives no seat to {names}; `keel admin balance set --except` changes that."
+                    )
+                }
+                (Err(error), Exceptions::Add(_)) => {
+                    note!(
+                        "keel: balancing may give seats to {names} again; run this once more later: {error}"
+                    )
+                }
+                (Ok(()), Exceptions::Remove(_)) => say!("Balancing no longer excepts {names}."),
+                (Err(error), Exceptions::Remove(_)) => note!("keel: the policy is not changed: {error}"),
+            }
+        }
     }
-    let names = keel_admin::words::excepted(admin_ctx.directory(), new);
-    match publish(admin_ctx, &operator, policy).await {
-        Ok(()) => {
-            say!("Balancing now gives no seat to {names}; `keel admin balance set --except` changes that.")
-        }
-        Err(error) => {
-            note!("keel: balancing may give seats to {names} again; run this once more later: {error}")
-        }
+    if let Exceptions::Remove(ids @ [_, ..]) = exceptions {
+        warn_of_exceptions(admin_ctx, ids).await;
+    }
+}
+
+/// Names those of these primaries that the policy still excepts, as it does if it names their whole site.
+async fn warn_of_exceptions(admin_ctx: &AdminCtx, ids: &[ServerId]) {
+    let client = admin_ctx.user_ctx.user.client();
+    _ = client.refresh_layout().await;
+    let directory = client.directory();
+    let Some(policy) = &directory.policy else { return };
+    for server in directory.primaries().filter(|it| ids.contains(&it.id) && policy.excepts(it)) {
+        let name = &server.name;
+        note!(
+            "keel: balancing still gives no seat to {name}; `keel admin balance set --except` changes that"
+        );
     }
 }
 

@@ -1,5 +1,6 @@
 //! `keel admin salvage`
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -46,10 +47,7 @@ pub fn run(args: &Args) -> Result<()> {
         note!("keel: no state of ring {ring} in this folder can be proved and read");
     }
     let gaps = gaps(&salvage, &ranges);
-    for KeyRange { start, end } in &gaps {
-        let end = if end.project == start.project { address(&salvage, end) } else { "its end".into() };
-        note!("keel: this folder lacks the part of a project from {} to {end}", address(&salvage, start));
-    }
+    gaps.iter().for_each(|gap| note!("keel: this folder lacks {gap}"));
     let Counts { latest, older, lacking } =
         export(args, &salvage, &ranges).with_context(|| format!("cannot write to {}", args.to.display()))?;
     say!(
@@ -108,18 +106,47 @@ fn wanted_ranges(args: &Args, salvage: &Salvage) -> Result<Option<Vec<KeyRange>>
     Ok(Some(ranges))
 }
 
-/// The parts of the exported projects that no state covers. A server may have only some of a split project's rings.
-fn gaps(salvage: &Salvage, ranges: &Option<Vec<KeyRange>>) -> Vec<KeyRange> {
-    let mut gaps = match ranges {
+/// Names what is wanted and is in no state. A server has only the rings that it sits in, so this goes by the catalog.
+fn gaps(salvage: &Salvage, ranges: &Option<Vec<KeyRange>>) -> Vec<String> {
+    let wanted = match ranges {
         Some(ranges) => ranges.clone(),
-        None => salvage.states.iter().map(|it| it.range.whole_projects()).collect(),
+        None => {
+            // The catalog's copy may be older than a project. A ring's first and last may go on in other rings.
+            let ends = salvage.states.iter().flat_map(|it| [&it.range.start, &it.range.end]);
+            let split = ends.filter(|key| !key.path.is_empty()).map(|key| key.project);
+            BTreeSet::from_iter(salvage.listed.iter().copied().chain(split))
+                .into_iter()
+                .map(KeyRange::of)
+                .collect()
+        }
     };
-    for found in &salvage.states {
-        gaps = gaps.iter().flat_map(|gap| outside(gap, &found.range)).collect();
+    let missing = wanted.into_iter().flat_map(|range| uncovered(salvage, range));
+    let mut gaps = Vec::from_iter(missing.map(|gap| part_of_project(salvage, &gap)));
+    if ranges.is_none() && !salvage.is_list_complete {
+        let rings =
+            salvage.all_rings.iter().filter(|(_, range)| !uncovered(salvage, (*range).clone()).is_empty());
+        let rings = Vec::from_iter(rings.map(|(ring, _)| ring.to_string())).join(", ");
+        if !rings.is_empty() {
+            gaps.push(format!(
+                "these rings, and a recent catalog that would name all their projects: {rings}"
+            ));
+        }
     }
-    gaps.sort_by(|one, other| one.start.cmp(&other.start));
-    gaps.dedup();
     gaps
+}
+
+/// The parts of this range that no state in the folder covers.
+fn uncovered(salvage: &Salvage, range: KeyRange) -> Vec<KeyRange> {
+    let covered = salvage.states.iter().map(|it| &it.range).chain(&salvage.empty);
+    covered.fold(vec![range], |gaps, part| gaps.iter().flat_map(|gap| outside(gap, part)).collect())
+}
+
+fn part_of_project(salvage: &Salvage, gap @ KeyRange { start, end }: &KeyRange) -> String {
+    if *gap == KeyRange::of(start.project) {
+        return format!("the project {:?}", name_of(salvage, start.project));
+    }
+    let end = if end.project == start.project { address(salvage, end) } else { "its end".into() };
+    format!("the part of a project from {} to {end}", address(salvage, start))
 }
 
 /// What is left of `whole` below `part`, and above it.
@@ -130,8 +157,11 @@ fn outside(whole: &KeyRange, part: &KeyRange) -> impl Iterator<Item = KeyRange> 
 }
 
 fn address(salvage: &Salvage, Key { project, path }: &Key) -> String {
-    let name = salvage.names.get(project).cloned().unwrap_or_else(|| project.to_string());
-    format!("{:?}", format!("{name}/{path}"))
+    format!("{:?}", format!("{}/{path}", name_of(salvage, *project)))
+}
+
+fn name_of(salvage: &Salvage, project: ProjectId) -> String {
+    salvage.names.get(&project).cloned().unwrap_or_else(|| project.to_string())
 }
 
 fn export(args: &Args, salvage: &Salvage, ranges: &Option<Vec<KeyRange>>) -> Result<Counts> {

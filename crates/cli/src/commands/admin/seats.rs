@@ -8,7 +8,8 @@ use keel_admin::{Error, LastCopies, Move, Progress, RingSurvey, Stage, Survey};
 use keel_proof::{Directory, ServerId};
 
 use super::admin_ctx::AdminCtx;
-use super::{balance, words};
+use super::balance::{self, Exceptions};
+use super::words;
 use crate::commands::user::exit::{note, unavailable};
 use crate::commands::user::show::size;
 
@@ -29,7 +30,7 @@ pub struct Rebalance {
     /// Servers or sites that must get no new seats.
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     except: Vec<String>,
-    /// Servers or sites that were drained or replaced, and are to get their share of seats again.
+    /// Servers or sites that were drained or replaced, and are to get their share of seats again, from balancing too.
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     include: Vec<String>,
 }
@@ -75,7 +76,7 @@ async fn replace_by_plan(
     }
     warn_of_full_joiners(admin_ctx, &survey, &moves);
     if stuck == 0 || !moves.is_empty() {
-        carry_out(admin_ctx, &moves, excepted).await?;
+        carry_out(admin_ctx, &moves, Exceptions::Add(excepted)).await?;
     }
     if stuck > 0 {
         return unavailable(format!("{stuck} rings could not be moved"));
@@ -149,7 +150,9 @@ pub async fn rebalance(admin_ctx: &AdminCtx, args: &Rebalance) -> Result<()> {
         }
     }
     warn_of_full_joiners(admin_ctx, &survey, &moves);
-    carry_out(admin_ctx, &moves, &[]).await
+    let mut in_use = balance::excepted(admin_ctx, &args.include)?;
+    in_use.retain(|id| !barred.contains(id));
+    carry_out(admin_ctx, &moves, Exceptions::Remove(&in_use)).await
 }
 
 fn warn_of_full_joiners(admin_ctx: &AdminCtx, survey: &Survey, moves: &[Move]) {
@@ -184,11 +187,11 @@ pub async fn announce(admin_ctx: &AdminCtx) -> Result<()> {
     Ok(())
 }
 
-/// Confirms and makes these moves. The servers in `drained` must get no new seats afterwards.
-async fn carry_out(admin_ctx: &AdminCtx, moves: &[Move], drained: &[ServerId]) -> Result<()> {
+/// Confirms and makes these moves, and has balancing go by them.
+async fn carry_out(admin_ctx: &AdminCtx, moves: &[Move], exceptions: Exceptions<'_>) -> Result<()> {
     if moves.is_empty() {
         say!("No seat has to move.");
-        balance::except(admin_ctx, drained).await;
+        balance::amend(admin_ctx, exceptions).await;
         return announce(admin_ctx).await;
     }
     let directory = admin_ctx.directory();
@@ -200,7 +203,7 @@ async fn carry_out(admin_ctx: &AdminCtx, moves: &[Move], drained: &[ServerId]) -
     );
     let (seats, bytes) = (copies.len(), size(copies.into_iter().fold(0, u64::saturating_add)));
     admin_ctx.confirm(&format!("Copy {bytes} for {seats} seats?"))?;
-    balance::except(admin_ctx, drained).await;
+    balance::amend(admin_ctx, exceptions).await;
     admin_ctx.operator.carry_out(&admin_ctx.keyring, moves, ticker(directory)).await?;
     let survey = admin_ctx.operator.survey().await;
     let rings = moves.iter().filter_map(|planned| survey.rings.get(&planned.member_change.ring));

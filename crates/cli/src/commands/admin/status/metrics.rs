@@ -21,6 +21,8 @@ use crate::commands::user::exit::note;
 /// The pause between two looks. Each asks every server.
 const PAUSE: Duration = Duration::from_secs(15);
 
+const SAVING: &str = "keel_status_ring_saving";
+
 /// The page's lines about the rings, and when they were found.
 type Look = Option<(String, Instant)>;
 
@@ -34,10 +36,7 @@ pub async fn serve(address: SocketAddr, full_percent: u64, options: &Options) ->
     });
     tokio::spawn(listener.serve(service));
     loop {
-        let (operator, survey) = (&admin_ctx.operator, admin_ctx.operator.survey().await);
-        let watched = operator.watch(&survey, &Vec::from_iter(survey.rings.keys().copied()), &[]).await;
-        let holdings = operator.holdings(&Vec::from_iter(operator.directory().servers.keys().copied())).await;
-        let status = Status::of(operator, &watched, &holdings, full_percent);
+        let (status, _) = Status::look(&admin_ctx.operator, full_percent).await;
         latest.send_replace(Some((gauges(&status), Instant::now())));
         tokio::time::sleep(PAUSE).await;
         // If the catalog does not answer, the next look shows that.
@@ -62,8 +61,12 @@ fn answer(path: &str, look: &Look) -> Response<String> {
 }
 
 fn gauges(status: &Status) -> String {
+    let mut lost = status.stopped_rings();
+    lost.retain(|ring| status.rings.iter().all(|known| known.ring != *ring));
     [
-        gauge("keel_status_ring_saving", status, |ring| ring.saving.into()),
+        format!("# TYPE keel_status_exit_code gauge\nkeel_status_exit_code {}\n", super::exit_code(status)),
+        gauge(SAVING, status, |ring| ring.saving.into()),
+        lost.into_iter().map(|ring| sample(SAVING, ring, 0)).collect(),
         gauge("keel_status_ring_spare", status, |ring| ring.claimed.spare),
         gauge("keel_status_ring_liars", status, |ring| ring.proven_liars.len() as isize),
     ]
@@ -71,7 +74,10 @@ fn gauges(status: &Status) -> String {
 }
 
 fn gauge(name: &str, status: &Status, value: fn(&Ring) -> isize) -> String {
-    let samples =
-        status.rings.iter().map(|ring| format!("{name}{{ring=\"{}\"}} {}\n", ring.ring, value(ring)));
+    let samples = status.rings.iter().map(|ring| sample(name, &ring.ring, value(ring)));
     format!("# TYPE {name} gauge\n{}", String::from_iter(samples))
+}
+
+fn sample(name: &str, ring: &str, value: isize) -> String {
+    format!("{name}{{ring=\"{ring}\"}} {value}\n")
 }

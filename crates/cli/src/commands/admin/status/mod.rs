@@ -52,23 +52,20 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
         }
     }
     admin_ctx.user_ctx.show([Line { text: screen::draw(&status), json: serde_json::to_value(&status)? }])?;
-    Ok(ExitCode::from(match status.verdict {
+    Ok(ExitCode::from(exit_code(&status)))
+}
+
+fn exit_code(status: &Status) -> u8 {
+    match status.verdict {
         Severity::Fine => 0,
         Severity::Degraded => NEEDS_ATTENTION,
         Severity::Stopped => STOPPED,
-    }))
+    }
 }
 
 /// Also returns whether a member is checking its content.
 async fn look(args: &Args, options: &Options) -> Result<(AdminCtx, Status, bool)> {
     let admin_ctx = AdminCtx::open(options, &Signing::default()).await?;
-    let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
-    let servers = Vec::from_iter(directory.servers.keys().copied());
-    let first = operator.survey().await;
-    let watched = operator.watch(&first, &Vec::from_iter(first.rings.keys().copied()), &[]).await;
-    let status = Status::of(operator, &watched, &operator.holdings(&servers).await, args.full);
-    let status = status.with_lost_rings(operator, &watched.survey).await;
-    let status = status.with_unconfirmed(operator, &watched.survey).await;
-    let status = status.with_propagation(operator, &watched).await.with_balancing(operator).await;
-    Ok((admin_ctx, status, watched.survey.is_checking()))
+    let (status, survey) = Status::look(&admin_ctx.operator, args.full).await;
+    Ok((admin_ctx, status, survey.is_checking()))
 }
