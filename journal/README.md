@@ -50,6 +50,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Importing from the catalog](importing-from-the-catalog.md): how a ring learns of a project
 - [Giving up a key, and what a stolen ring can reach](giving-up-a-key.md): a lost vote reaches every ring, and a ring's word only that ring
 - [Judging a ring by its certificates](judging-a-ring.md): `status`, `recover`, and jobs that end
+- [One verdict](one-verdict.md): a status that must be earned by a request, and is the same everywhere
 - [Changing a whole project](changing-a-whole-project.md): settings, removal and new owners, when it spans rings
 - [Closing a project](closing-a-project.md) in place of erasing it, and restoring it under another name
 - [Keys that are stolen later](keys-that-are-stolen-later.md): past members and retired administrators

@@ -78,6 +78,11 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 
 ## Fixed, no bug, or a limit
 
+- [AD3](AD3.md): `salvage` exited with 0 though it had left out whole projects
+- [AD4](AD4.md): `keel status` said that all was well while wrong clocks stopped every save
+- [AD5](AD5.md): a drained server that was put back in use never replaced a dead one
+- [AD6](AD6.md): the metrics said that rings saved while their recovery was unfinished
+- [AD9](AD9.md): `keel status` said that all was well while a secondary had never served anything
 - [AG1](AG1.md): after a recovery dropped a split, the catalog's members crashed over and over
 - [B1](B1.md): over 64 MiB of prepared blocks with no certificate stopped a ring for good
 - [B2](B2.md): a recovery from a handover dropped what the next epoch had saved
