@@ -194,6 +194,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [A sync that goes on](sync-watch.md): rounds of changed names, growing files, and a million jobs at once
 - [One pass, at once](one-pass-at-once.md): bundles end the guesses at a marker's order, and where they cannot
 - [One moment](one-moment.md): a plain copy of a folder in which jobs are running
+- [A database is one thing](a-database-is-one-thing.md): when a file and its logs were read in one state
 - [A sync in steps](a-sync-in-steps.md): millions of files in 16 bytes of memory each
 - [A sync with little to do](a-sync-with-little-to-do.md): a bookmark, the feed, and 17 bytes for each file
 - [Order and databases in every copy](order-in-every-copy.md): one line for all copies, a database as one publication, and the histories that look alike

@@ -254,6 +254,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO41](CO41.md): a member that had copied a state freed nothing for an hour
 - [CU1](CU1.md): a member counted though a file of its map was gone
 - [CU2](CU2.md): a replay brought erased bytes to a member that never had them
+- [DS3](DS3.md): a marker was saved without its output, if that lay in a folder that could not be read
 - [DV1](DV1.md): `unshare` in a private project left the person's other device
 - [DV2](DV2.md): whoever may only add could not copy a database
 - [DV3](DV3.md): whoever may only add could hide another's folder
@@ -1043,6 +1044,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [UP4](UP4.md): `remove` went by a stale denial
 - [UP5](UP5.md): the collector deleted a live version's chunks while its index was away
 - [UP6](UP6.md): the upgrade page failed a new operator
+- [US5](US5.md): when a watch started, a status file could arrive before the output that it named
+- [US6](US6.md): a watch saved a SQLite database beside its old log
 - [WB1](WB1.md): after one unrelated upload, the web site replaced a colleague's newer save
 - [WB2](WB2.md): the web site could not show a snapshot without a quorum
 - [WB3](WB3.md): Delete on a stale page deleted a file of another project of that name
@@ -1082,5 +1085,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC11](XC11.md): a project's writer could overwrite a reader's files through `fs.get`
 - [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
+- [XT1](XT1.md): `sync` left DuckDB's second log beside a newer database
+- [XT2](XT2.md): a watch saved half of an open SQLite transaction without its journal
+- [XT4](XT4.md): `sync` and `cp -r` saved half of a transaction that began during their listing
 - [ZZ1](ZZ1.md): a passed holder's DuckDB log was saved beside a newer database
 - [ZZ2](ZZ2.md): a passed holder's mapped page took the next holder's file

@@ -4,6 +4,7 @@
 //! any release.
 
 mod creation;
+mod databases;
 mod jobs;
 mod memberships;
 mod moves;
@@ -31,6 +32,7 @@ use crate::next_files::NextFiles;
 use crate::read_ahead::{Places, Source};
 pub use crate::saving::save_staged;
 use crate::{Entry, Reader};
+pub use databases::{DUCKDB_LOGS, SQLITE_LOGS, database_of};
 pub use jobs::run_jobs;
 pub use memberships::require_all_rings;
 

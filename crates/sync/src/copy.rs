@@ -10,8 +10,8 @@ use keel_client::{Attributes, Error, Kind, Pick, Recency, User};
 use keel_proof::{Condition, Key, Metadata, RequestId};
 
 use crate::database::{
-    Format, INDEX_ENDING, LocalPart, Part, endings, has_whole_pages, is_taken_for_adder, save_together,
-    write_together,
+    Format, LocalPart, Part, Reading, endings, has_whole_pages, is_taken_for_adder, log_endings,
+    save_together, write_together,
 };
 use crate::download::download_in_turn;
 use crate::order::{Commit, Finish, Moment, Place, sequence};
@@ -89,7 +89,8 @@ impl Transfer {
             Self::Upload(Source::Local(file) | Source::Growing(file), ..) => Some(Entry::Local(file.clone())),
             Self::Upload(Source::Keel(file), ..) | Self::Download(file, _) => Some(Entry::Keel(file.clone())),
             Self::Upload(Source::Typed { path, size: Some(_) }, ..) => {
-                LocalEntry::at(&LocalPath::typed(&path.canonicalize()?)?)?.map(Entry::Local)
+                let file = LocalEntry::at(&LocalPath::typed(&path.canonicalize()?)?)?;
+                file.map(|file| Entry::Local(LocalEntry { goes_without_logs: true, ..file }))
             }
             Self::Upload(..) => None,
         })
@@ -191,7 +192,7 @@ impl Copier<'_> {
         let Some(database) = transfer.entry()? else { return Ok(None) };
         let Some(format) = Format::of(&database, self.user).await? else { return Ok(None) };
         let mut logs = Logs { database, copied: Vec::new(), old: Vec::new(), may_only_add: false };
-        for ending in format.endings.iter().copied().filter(|ending| is_copied(ending).is_none()) {
+        for ending in format.endings().filter(|ending| is_copied(ending).is_none()) {
             let is_there = match transfer {
                 Transfer::Upload(_, to, _) => {
                     let found = self.look_for_log(to, ending).await?;
@@ -218,7 +219,7 @@ impl Copier<'_> {
 
     /// A stream may be a database, and brings no log.
     async fn require_no_log(&self, to: &Remote) -> Result<()> {
-        for ending in endings().filter(|ending| *ending != INDEX_ENDING) {
+        for ending in log_endings() {
             let log = || Conflict::OldLog(format!("{}{ending}", to.address));
             ensure!(!self.look_for_log(to, ending).await?.is_there, log());
         }
@@ -309,8 +310,8 @@ impl Copier<'_> {
                     download_in_turn(self.user, file, path.clone(), expect, self.links, turn).await?.done,
                 ])
             }
-            (Transfer::Upload(source, to, condition), Some(logs)) => {
-                let saved = Box::pin(self.save_database(source, to, *condition, logs, turn)).await;
+            (Transfer::Upload(_, to, _), Some(logs)) => {
+                let saved = Box::pin(self.save_database(transfer, to, logs, turn)).await;
                 saved.with_context(|| to.address.to_string())
             }
             (Transfer::Download(file, path), Some(logs)) => {
@@ -325,29 +326,33 @@ impl Copier<'_> {
 
     async fn save_database(
         &self,
-        source: &Source,
-        database: &Remote,
-        condition: Condition,
+        database: &Transfer,
+        at: &Remote,
         logs: &Logs,
         turn: &Turn,
     ) -> Result<Vec<Done>> {
-        let save = Some(self.ready(source, database).await?);
-        let mut parts = vec![Part { save, to: database.clone(), condition }];
-        for transfer in &logs.copied {
+        let mut reading = logs.database.local().map(|file| Reading::new(file.clone(), Vec::new()));
+        let mut parts = Vec::new();
+        for transfer in [database].into_iter().chain(&logs.copied) {
             let Transfer::Upload(source, to, condition) = transfer else { continue };
-            parts.push(Part {
-                save: Some(self.ready(source, to).await?),
-                to: to.clone(),
-                condition: *condition,
-            });
+            let listed = transfer.entry()?;
+            let ready =
+                Ready::of_part(self.user, source, to, self.labels, Attributes::bare(Kind::File)).await?;
+            if let (Some(reading), Some(Entry::Local(listed))) = (&mut reading, listed) {
+                reading.add(&listed, &ready);
+            }
+            parts.push(Part { save: Some(ready), to: to.clone(), condition: *condition });
         }
+        if let Some(reading) = reading {
+            reading.require_one_state(self.user).await?;
+        }
+        let database = at;
         for ending in &logs.old {
             let to = log_of(database, ending);
             let save = if logs.may_only_add { Some(Ready::empty(self.user, &to).await?) } else { None };
             parts.push(Part { to, condition: Condition::Always, save });
         }
-        let saved =
-            save_together(self.user, &logs.database, database, &parts, turn, |_| async { Ok(()) }).await?;
+        let saved = save_together(self.user, database, &parts, turn, |_| async { Ok(()) }).await?;
         Ok(Vec::from_iter(parts.into_iter().zip(saved).map(|(part, saved)| match part.save {
             Some(ready) => ready.copied(Some(saved)).done,
             None => Done::Deleted(part.to.address, saved),

@@ -45,6 +45,8 @@ pub struct LocalEntry {
     pub(crate) pinned: Option<Arc<[u8]>>,
     /// Whether it is from a listing of [one moment](crate::Listing::of_one_moment), so that no later state may go for it.
     pub(crate) is_of_a_moment: bool,
+    /// Whether the user has left out a log of it: by excluding that, or by naming only this file.
+    pub(crate) goes_without_logs: bool,
 }
 
 /// The results of `stat` that change when a local file is written. Every write after a [`write_back`] moves
@@ -137,6 +139,10 @@ impl Entry {
 
     pub fn stored(&self) -> Option<&Stored> {
         if let Self::Keel(file) = self { Some(file) } else { None }
+    }
+
+    pub(crate) fn local(&self) -> Option<&LocalEntry> {
+        if let Self::Local(local) = self { Some(local) } else { None }
     }
 
     pub(crate) fn stamp(&self) -> Option<Stamp> {
@@ -283,6 +289,7 @@ impl LocalEntry {
             has_other_names: kind == Kind::File && stat.st_nlink > 1,
             pinned: None,
             is_of_a_moment: false,
+            goes_without_logs: false,
         })
     }
 

@@ -8,17 +8,19 @@ use anyhow::{Context, Result, ensure};
 use keel_client::{Attributes, Kind, Md5, Staged, User};
 use keel_proof::Key;
 use keel_proof::content::CHUNK_BYTES;
+use rustix::fs::{Mode, OFlags};
 use tokio::io::AsyncReadExt;
 use tokio_util::io::InspectReader;
 
+use crate::database::is_part_on_disk;
 use crate::entry::{is_at_rest, write_back};
-use crate::{LocalEntry, LocalPath, State, on_disk};
+use crate::{LocalEntry, LocalPath, on_disk};
 
 #[derive(Debug, thiserror::Error)]
 #[error("it changed while it was being read, so it was not saved; try again")]
 pub(crate) struct Changed;
 
-/// Stages the file as it was pinned, or else up to the size that it has now.
+/// Stages the file as it was pinned, or else up to the size that it has now. Returns it as it was before the reading.
 ///
 /// ⚠ If the file is written meanwhile, those bytes are read a second time, and must be the same. So what is staged is
 /// the start of the file as it was between the two readings, and never a mix of two states.
@@ -27,17 +29,18 @@ pub async fn stage_start(
     key: &Key,
     listed: &LocalEntry,
     md5: &mut Md5,
-) -> Result<(Staged, State)> {
+) -> Result<(Staged, LocalEntry)> {
     if let Some(bytes) = &listed.pinned {
         // Its name may have gone since.
         if listed.attributes.kind == Kind::File {
             _ = write_back(listed.path.to_path()).await;
         }
-        let staged = user.stage(key, md5.watch(&bytes[..])).await?;
-        let state = listed.state(staged.content);
-        return Ok((staged, state));
+        return Ok((user.stage(key, md5.watch(&bytes[..])).await?, listed.clone()));
     }
     let mut before = look_again(listed).await?;
+    // ⚠ A later state of a small, closed file may tell of files that the listing lacks.
+    let is_as_listed = before.stamp.is_like(listed.stamp);
+    ensure!(is_as_listed || before.may_be_sent_newer() || before.is_still_open(listed), Changed);
     // A large file is opened first, so that it is saved even if another takes its name. Thousands of small ones may be
     // under way, so those are open only while they are read.
     let mut large = None;
@@ -64,8 +67,7 @@ pub async fn stage_start(
             user.stage(key, md5.watch(&bytes[..])).await?
         }
     };
-    let state = before.state(staged.content);
-    Ok((staged, state))
+    Ok((staged, before))
 }
 
 pub async fn look_again(listed: &LocalEntry) -> Result<LocalEntry> {
@@ -103,15 +105,36 @@ fn open(entry: &LocalEntry) -> Result<File> {
 }
 
 impl LocalEntry {
-    /// The file at `path` with its present bytes, if it is small and they fit in `room`.
+    /// The link or file at `path` with its present bytes, if it is small and they fit in `room`. A database is left to be
+    /// read with its logs.
     pub(crate) fn pinned(path: &LocalPath, room: u64) -> Option<Self> {
+        let found = Self::at(path).ok()??;
+        if found.attributes.kind == Kind::Link {
+            return Self::pinned_link(path);
+        }
         let fits =
             |entry: &Self| entry.attributes.kind == Kind::File && entry.stamp.size <= room.min(CHUNK_BYTES);
-        Self::at(path).ok()?.filter(fits)?;
+        if !fits(&found) || is_part_on_disk(&found) {
+            return None;
+        }
         let (file, entry) = open_file(path).ok().filter(|(_, entry)| fits(entry))?;
         let entry = Self { is_settled: false, ..entry };
         let bytes = read_start(&file, &entry).ok()?;
         Some(Self { pinned: Some(bytes.into()), ..entry })
+    }
+
+    fn pinned_link(path: &LocalPath) -> Option<Self> {
+        let (folder, name) = path.open_parent().ok()?;
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let link = rustix::fs::openat(folder, name, flags, Mode::empty()).ok()?;
+        let now = Self::of_stat(path, &rustix::fs::fstat(&link).ok()?).ok()?;
+        let target = rustix::fs::readlinkat(&link, "", Vec::new()).ok()?;
+        Some(Self { pinned: Some(target.into_bytes().into()), ..now })
+    }
+
+    /// Whether this is the file that was `listed`, and a program has it open to write.
+    pub(crate) fn is_still_open(&self, listed: &Self) -> bool {
+        self.stamp.inode == listed.stamp.inode && self.path.is_open()
     }
 
     /// Copies this file into the draft of a download that replaces it with one of `size` bytes. The download keeps

@@ -4,9 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, ensure};
 use keel_client::{Error, Kind, Timestamp, User};
+use rustix::fs::Access;
+use rustix::io::Errno;
 
+use crate::entry::Special;
 use crate::local::Disks;
 use crate::scope::Subtrees;
+use crate::turns::has_gone;
 use crate::{Entry, Excludes, Exclusions, LocalEntry, LocalPath, OutwardLink, Remote, Session, Stored};
 
 pub type Entries = BTreeMap<String, Entry>;
@@ -57,13 +61,23 @@ pub struct Unstorable {
 }
 
 impl Unstorable {
-    /// Whether a marker may tell of it: it is a file, or a folder that is seen to hold any. `lost+found` is neither.
+    /// Whether a marker may tell of it: it is a file, or a folder that holds any. ⚠ What cannot be examined may be either.
     pub fn holds_others_back(&self) -> bool {
-        let Ok(Some(entry)) = LocalEntry::at(&self.path) else { return false };
-        match entry.attributes.kind {
+        let path = self.path.to_path();
+        let kind = match LocalEntry::at(&self.path) {
+            Ok(Some(entry)) => entry.attributes.kind,
+            Ok(None) => return false,
+            Err(error) => return !error.is::<Special>() && !has_gone(&error),
+        };
+        match kind {
             Kind::File => true,
-            Kind::Link => false,
-            Kind::Folder => self.path.to_path().read_dir().is_ok_and(|mut items| items.next().is_some()),
+            // It may be one that was to be followed.
+            Kind::Link => rustix::fs::access(&path, Access::READ_OK) == Err(Errno::ACCESS),
+            Kind::Folder => match path.read_dir() {
+                Ok(mut items) => items.next().is_some(),
+                // Only root may read that folder, which the top of a disk has.
+                Err(_) => !path.ends_with("lost+found"),
+            },
         }
     }
 }

@@ -8,10 +8,10 @@ use anyhow::{Result, ensure};
 use keel::Saved;
 use keel::raw::{Links, save_staged};
 use keel_client::{Attributes, Error, Kind, Md5, Recency, Staged, Timestamp, User};
-use keel_proof::{Condition, Key, Metadata, RequestId, VersionNumber};
+use keel_proof::{Condition, Key, Metadata, ProjectId, RequestId, VersionNumber};
 use tokio::io::AsyncRead;
 
-use crate::database::has_log;
+use crate::database::{Reading, is_part_on_disk};
 use crate::entry::{is_at_rest, write_back};
 use crate::growing::{Changed, look_again, stage_start};
 use crate::turns::{Turn, has_gone};
@@ -32,6 +32,14 @@ pub enum Source {
     Keel(Stored),
 }
 
+/// What a source held when it was read.
+struct Held {
+    staged: Staged,
+    state: State,
+    /// The listed file as it was just before, unless its bytes were pinned.
+    entry: Option<LocalEntry>,
+}
+
 impl Source {
     /// `None` for a folder without a marker, which has nothing to save.
     pub fn of_entry(entry: Entry) -> Option<Self> {
@@ -40,6 +48,11 @@ impl Source {
             Entry::Keel(file) => Some(Self::Keel(file)),
             Entry::Implied => None,
         }
+    }
+
+    /// Whether it is a local database, or is named like the log of one.
+    pub fn is_part_of_database(&self) -> bool {
+        matches!(self, Self::Local(file) | Self::Growing(file) if is_part_on_disk(file))
     }
 
     pub fn size(&self) -> u64 {
@@ -52,7 +65,7 @@ impl Source {
     }
 
     /// Reads and stages the whole source, and returns what it held. Nothing is saved yet.
-    async fn stage(&self, user: &User, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
+    async fn stage(&self, user: &User, key: &Key, md5: &mut Md5) -> Result<Held> {
         let staged = self.stage_as_it_is(user, key, md5).await;
         let Self::Local(listed @ LocalEntry { is_of_a_moment: true, pinned: None, .. }) = self else {
             return staged;
@@ -64,20 +77,26 @@ impl Source {
         }
     }
 
-    async fn stage_as_it_is(&self, user: &User, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
+    async fn stage_as_it_is(&self, user: &User, key: &Key, md5: &mut Md5) -> Result<Held> {
         if let Self::Local(listed) | Self::Growing(listed) = self
             && listed.attributes.kind == Kind::File
         {
             listed.require_no_key(user).await?;
         }
         let (staged, attributes) = match self {
-            Self::Growing(listed) if listed.attributes.kind == Kind::File => {
-                return stage_start(user, key, listed, md5).await;
+            Self::Local(listed) | Self::Growing(listed) => {
+                let is_watched = matches!(self, Self::Growing(_));
+                let (staged, read) =
+                    if listed.pinned.is_some() || is_watched && listed.attributes.kind == Kind::File {
+                        stage_start(user, key, listed, md5).await?
+                    } else {
+                        stage_local(user, key, listed, is_watched || listed.is_of_a_moment, md5).await?
+                    };
+                let LocalEntry { attributes, stamp, is_settled, .. } = read;
+                let entry = LocalEntry { attributes, stamp, is_settled, pinned: None, ..listed.clone() };
+                let state = entry.state(staged.content);
+                return Ok(Held { staged, state, entry: listed.pinned.is_none().then_some(entry) });
             }
-            Self::Local(listed) if listed.pinned.is_some() => {
-                return stage_start(user, key, listed, md5).await;
-            }
-            Self::Local(listed) | Self::Growing(listed) => return stage_local(user, key, listed, md5).await,
             Self::Typed { path, .. } => {
                 let before = attributes_of(path);
                 let staged = match before.modified {
@@ -93,11 +112,12 @@ impl Source {
                     let links = Links::new(user, Key::new(key.project, ""), Recency::Fresh);
                     Box::pin(links.require_spares_its_file(&file.key.path, &key.path)).await?;
                 }
-                return Ok((user.stage_copy(&file.key, file.content, key).await?, file.state()));
+                let staged = user.stage_copy(&file.key, file.content, key).await?;
+                return Ok(Held { staged, state: file.state(), entry: None });
             }
         };
-        let content = staged.content;
-        Ok((staged, State::new(attributes, content)))
+        let state = State::new(attributes, staged.content);
+        Ok(Held { staged, state, entry: None })
     }
 
     /// A copy within Keel keeps its source's labels, and so its source's MD5.
@@ -139,7 +159,7 @@ pub(crate) struct Ready {
 }
 
 impl Ready {
-    /// What `spared` has takes the place of the source's own attributes.
+    /// Reads a source that was listed with no log. What `spared` has takes the place of its own attributes.
     pub async fn of(
         user: &User,
         source: &Source,
@@ -147,14 +167,35 @@ impl Ready {
         labels: &Metadata,
         spared: Attributes,
     ) -> Result<Self> {
-        let mut md5 = Md5::default();
-        let (staged, state) = source.stage(user, &to.key(), &mut md5).await?;
-        // The listing has told which logs go with a database, and that holds only for the state that it found.
-        if let Source::Local(listed) | Source::Growing(listed) = source
-            && state.attributes != listed.attributes
-        {
-            ensure!(!Box::pin(has_log(listed, user)).await?, Changed);
+        let (ready, entry) = Self::read(user, source, to, labels, spared).await?;
+        if let Some(entry) = entry {
+            let mut reading = Reading::new(entry.clone(), Vec::new());
+            reading.add(&entry, &ready);
+            Box::pin(reading.require_one_state_if_database(user)).await?;
         }
+        Ok(ready)
+    }
+
+    /// As [`Self::of`], for a part of a database. The caller checks the [`Reading`] of the whole.
+    pub async fn of_part(
+        user: &User,
+        source: &Source,
+        to: &Remote,
+        labels: &Metadata,
+        spared: Attributes,
+    ) -> Result<Self> {
+        Ok(Self::read(user, source, to, labels, spared).await?.0)
+    }
+
+    async fn read(
+        user: &User,
+        source: &Source,
+        to: &Remote,
+        labels: &Metadata,
+        spared: Attributes,
+    ) -> Result<(Self, Option<LocalEntry>)> {
+        let mut md5 = Md5::default();
+        let Held { staged, state, entry } = source.stage(user, &to.key(), &mut md5).await?;
         let attributes = Attributes {
             kind: state.attributes.kind,
             mode: spared.mode.or(state.attributes.mode),
@@ -165,7 +206,7 @@ impl Ready {
         if state.attributes.kind == Kind::File {
             metadata.extend(labels.clone());
         }
-        Ok(Self { to: to.clone(), staged, metadata, source: state, attributes })
+        Ok((Self { to: to.clone(), staged, metadata, source: state, attributes }, entry))
     }
 
     pub async fn empty(user: &User, to: &Remote) -> Result<Self> {
@@ -175,6 +216,10 @@ impl Ready {
 
     pub fn size(&self) -> u64 {
         self.staged.content.size
+    }
+
+    pub fn project(&self) -> ProjectId {
+        self.to.project
     }
 
     pub fn content(&self) -> keel_proof::content::Content {
@@ -242,7 +287,13 @@ impl Ready {
 /// Stages a local entry. The listing may be hours old, so the file is examined again before it is read. It is
 /// examined once more afterwards, to confirm that the bytes match the attributes, and were not read through a link
 /// that took the file's place.
-async fn stage_local(user: &User, key: &Key, listed: &LocalEntry, md5: &mut Md5) -> Result<(Staged, State)> {
+async fn stage_local(
+    user: &User,
+    key: &Key,
+    listed: &LocalEntry,
+    keeps_order: bool,
+    md5: &mut Md5,
+) -> Result<(Staged, LocalEntry)> {
     let look = || look_again(listed);
     let (entry, staged) = match listed.attributes.kind {
         Kind::Folder => (listed.clone(), user.stage(key, tokio::io::empty()).await?),
@@ -250,7 +301,7 @@ async fn stage_local(user: &User, key: &Key, listed: &LocalEntry, md5: &mut Md5)
             let mut before = look().await?;
             // ⚠ A later state may tell of files that the listing lacks.
             let is_as_listed = before.stamp.is_like(listed.stamp);
-            ensure!(is_as_listed || !listed.is_of_a_moment || listed.may_be_sent_newer(), Changed);
+            ensure!(is_as_listed || !keeps_order || listed.may_be_sent_newer(), Changed);
             let staged = match kind {
                 Kind::Link => user.stage(key, md5.watch(&before.read_link()?[..])).await?,
                 _ => {
@@ -263,8 +314,7 @@ async fn stage_local(user: &User, key: &Key, listed: &LocalEntry, md5: &mut Md5)
             (before, staged)
         }
     };
-    let state = entry.state(staged.content);
-    Ok((staged, state))
+    Ok((staged, entry))
 }
 
 /// Stages a regular file, and returns whether it was [at rest](is_at_rest). One that was not is read a second time, and

@@ -139,6 +139,24 @@ fn what_cannot_be_stored_is_named_and_fails_alone() {
     shell.script("keel cp n/bad? keel://demo/renamed; chmod 700 n/bad-folder");
 }
 
+/// DS3.
+#[test]
+fn no_marker_passes_a_folder_that_cannot_be_examined() {
+    let cluster = Cluster::start();
+    let (shell, keel) = (Shell::new(&cluster), unprivileged_keel());
+    shell.script("mkdir -p job/out job/lost+found; echo rows > job/out/table; touch job/done");
+    // The second lets its names be read, and nothing else.
+    for mode in ["0", "400"] {
+        for copy in ["sync", "cp -r"] {
+            shell.script(&format!("chmod {mode} job/out; ! {keel} {copy} job keel://demo/job"));
+            assert_eq!(shell.run("ls keel://demo"), "hello.txt\n", "{copy} with mode {mode}");
+        }
+    }
+    shell.script(&format!("chmod 700 job/out; chmod 0 job/lost+found; ! {keel} sync job keel://demo/job"));
+    assert_eq!(shell.run("cat keel://demo/job/done keel://demo/job/out/table"), "rows\n");
+    shell.script("chmod 700 job/lost+found");
+}
+
 /// A pipe holds no bytes, so it does not hold back the other deletes. Its name has not been deleted, though.
 #[test]
 fn a_sync_keeps_a_file_whose_place_a_pipe_has_taken() {

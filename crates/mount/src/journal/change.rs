@@ -97,15 +97,9 @@ pub struct UnderLease {
 }
 
 impl UnderLease {
-    /// The file whose lease also guards this one, if it has the name of a log of SQLite or DuckDB. Each of those
-    /// replays whichever log it finds.
-    pub fn database_of(log: &str) -> Option<&str> {
-        ["-wal", "-journal", ".wal"].into_iter().find_map(|ending| log.strip_suffix(ending))
-    }
-
-    /// A conflict's copy needs no lease, and nor does a file that has been renamed.
+    /// A database's lease also guards its logs. A conflict's copy needs no lease, and nor does a file that has been renamed.
     pub fn guards(&self, path: &str) -> bool {
-        path == self.path || Self::database_of(path) == Some(&self.path)
+        path == self.path || keel::raw::database_of(path) == Some(&self.path)
     }
 }
 

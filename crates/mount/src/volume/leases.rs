@@ -435,7 +435,7 @@ impl State {
     /// does not matter which inode has that now.
     pub(super) fn lock_over<'a>(&self, path: &'a str) -> Option<&'a str> {
         let is_exclusive = |inode| self.locked[&inode].lease == Some(LeaseKind::Exclusive);
-        let mut names = UnderLease::database_of(path).into_iter().chain([path]);
+        let mut names = keel::raw::database_of(path).into_iter().chain([path]);
         names.find(|name| self.locked_at(name).any(is_exclusive))
     }
 
@@ -454,7 +454,7 @@ impl State {
 
     /// Notes the removal of this file, which may be the log of a locked database.
     pub(super) fn note_commit(&mut self, removed: &str) {
-        let Some(database) = UnderLease::database_of(removed) else { return };
+        let Some(database) = keel::raw::database_of(removed) else { return };
         for inode in Vec::from_iter(self.locked_at(database)) {
             self.locked
                 .entry(inode)

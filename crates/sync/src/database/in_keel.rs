@@ -9,11 +9,10 @@ use keel::Saved;
 use keel_client::{Certified, Error, Pick, Publication, Recency, User};
 use keel_proof::{Condition, Key, Op, Outcome, Refusal, RequestId, Version, VersionNumber};
 
-use crate::growing::{Changed, look_again};
 use crate::listing::split;
 use crate::turns::{Staging, Turn};
 use crate::upload::{Latest, Ready};
-use crate::{Conflict, Entry, Remote, keel_cause};
+use crate::{Conflict, Remote, keel_cause};
 
 /// A save of any other path with that beginning ends the publication.
 const TRIES: usize = 8;
@@ -25,20 +24,15 @@ pub struct Part {
     pub save: Option<Ready>,
 }
 
-/// Saves or deletes all of `parts` or none, and returns the version of each. Their bytes have been read since `source`,
-/// the database, was listed. `note` is called before each request that changes them.
+/// Saves or deletes all of `parts` or none, and returns the version of each. They have been read in
+/// [one state](super::Reading). `note` is called before each request that changes them.
 pub async fn save_together<Noted: Future<Output = Result<(), Error>>>(
     user: &User,
-    source: &Entry,
     database: &Remote,
     parts: &[Part],
     turn: &Turn,
     note: impl Fn(RequestId) -> Noted,
 ) -> Result<Vec<Saved>> {
-    // While its database stays as it is, a log only grows.
-    if let Entry::Local(listed) = source {
-        ensure!(look_again(listed).await?.stamp == listed.stamp, Changed);
-    }
     if let [Part { condition, save: Some(only), .. }] = parts {
         return Ok(Vec::from_iter(only.save(user, *condition, turn, note).await?));
     }

@@ -3,29 +3,33 @@
 
 mod in_keel;
 mod on_disk;
+mod one_state;
 
 use std::io::Read;
 
 use anyhow::Result;
+use keel::raw::{DUCKDB_LOGS, SQLITE_LOGS};
 use keel_client::{Kind, User};
 
-use crate::{Entry, LocalEntry};
+use crate::{Entry, LocalEntry, LocalPath};
 pub use in_keel::{Part, is_taken_for_adder, save_together};
 pub use on_disk::{LocalPart, write_together};
+pub use one_state::Reading;
 
-/// A kind of database. Its file has `mark` at `offset`, and a log's name is the file's with one of the `endings`.
+/// A kind of database. Its file has `mark` at `offset`, and a log's name is the file's with one of the endings in `logs`.
 pub struct Format {
     offset: usize,
     mark: &'static [u8],
-    pub endings: &'static [&'static str],
+    logs: &'static [&'static str],
+    index: Option<&'static str>,
 }
 
 /// SQLite makes this index anew from the log, so it need not arrive with the rest.
 pub const INDEX_ENDING: &str = "-shm";
 
 const SQLITE: Format =
-    Format { offset: 0, mark: b"SQLite format 3\0", endings: &["-wal", INDEX_ENDING, "-journal"] };
-const DUCKDB: Format = Format { offset: 8, mark: b"DUCK", endings: &[".wal"] };
+    Format { offset: 0, mark: b"SQLite format 3\0", logs: SQLITE_LOGS, index: Some(INDEX_ENDING) };
+const DUCKDB: Format = Format { offset: 8, mark: b"DUCK", logs: DUCKDB_LOGS, index: None };
 const FORMATS: [&Format; 2] = [&SQLITE, &DUCKDB];
 
 /// Each mark ends within this many bytes.
@@ -34,22 +38,26 @@ const HEADER_BYTES: u64 = 16;
 /// Every database's size is a multiple of this.
 const LEAST_PAGE_BYTES: u64 = 512;
 
+/// Those of all that may lie beside a database.
 pub fn endings() -> impl Iterator<Item = &'static str> {
-    FORMATS.iter().flat_map(|format| format.endings).copied()
+    FORMATS.into_iter().flat_map(Format::endings)
 }
 
-/// The names that must be judged together with this one, if it is a database or a log.
+/// Those of the files that hold a part of a database's state.
+pub fn log_endings() -> impl Iterator<Item = &'static str> {
+    FORMATS.iter().flat_map(|format| format.logs).copied()
+}
+
+/// All the names of the database that this name may be a part of, or may be itself.
 pub fn companions(name: &str) -> impl Iterator<Item = String> {
-    endings().map(move |ending| match name.strip_suffix(ending) {
-        Some(database) => database.to_owned(),
-        None => format!("{name}{ending}"),
-    })
+    let databases = named_as_log(name).map(|(database, _)| database).into_iter().chain([name]);
+    databases.flat_map(|database| endings().chain([""]).map(move |ending| format!("{database}{ending}")))
 }
 
 /// The name and format of the database whose log would have this name.
 pub fn named_as_log(name: &str) -> Option<(&str, &'static Format)> {
     FORMATS.into_iter().find_map(|format| {
-        let database = format.endings.iter().find_map(|ending| name.strip_suffix(ending))?;
+        let database = format.endings().find_map(|ending| name.strip_suffix(ending))?;
         Some((database, format))
     })
 }
@@ -59,19 +67,27 @@ pub fn has_whole_pages(size: u64) -> bool {
 }
 
 impl Format {
+    pub fn endings(&self) -> impl Iterator<Item = &'static str> + use<> {
+        self.logs.iter().copied().chain(self.index)
+    }
+
     /// `None` if this is no database.
     pub async fn of(file: &Entry, user: &User) -> Result<Option<&'static Self>> {
         if file.size() < HEADER_BYTES || file.attributes().kind != Kind::File {
             return Ok(None);
         }
-        let mut header = Vec::new();
-        match file {
-            Entry::Keel(file) => header.extend(user.fetch(&file.key, file.content, 0..HEADER_BYTES).await?),
-            Entry::Local(file) => {
-                _ = file.path.open_to_read()?.take(HEADER_BYTES).read_to_end(&mut header)?
+        Ok(match file {
+            Entry::Keel(file) => {
+                Self::of_header(&user.fetch(&file.key, file.content, 0..HEADER_BYTES).await?)
             }
-            Entry::Implied => {}
-        }
+            Entry::Local(file) => Self::on_disk(&file.path)?,
+            Entry::Implied => None,
+        })
+    }
+
+    fn on_disk(path: &LocalPath) -> Result<Option<&'static Self>> {
+        let mut header = Vec::new();
+        path.open_to_read()?.take(HEADER_BYTES).read_to_end(&mut header)?;
         Ok(Self::of_header(&header))
     }
 
@@ -84,17 +100,9 @@ impl Format {
     }
 }
 
-pub fn is_database_on_disk(file: &LocalEntry) -> bool {
-    let mut header = [0; HEADER_BYTES as usize];
-    has_whole_pages(file.stamp.size)
-        && file.path.open_to_read().is_ok_and(|mut file| file.read_exact(&mut header).is_ok())
-        && Format::of_header(&header).is_some()
-}
-
-/// Whether this is a database that has a log now.
-pub async fn has_log(file: &LocalEntry, user: &User) -> Result<bool> {
-    if !endings().any(|ending| file.path.with_ending(ending).is_taken()) {
-        return Ok(false);
-    }
-    Ok(Format::of(&Entry::Local(file.clone()), user).await?.is_some())
+/// Whether this is a database, or is named like a log. Such a file is never read ahead of the others.
+pub fn is_part_on_disk(file: &LocalEntry) -> bool {
+    file.attributes.kind == Kind::File
+        && (named_as_log(&file.path.to_path().to_string_lossy()).is_some()
+            || has_whole_pages(file.stamp.size) && Format::on_disk(&file.path).is_ok_and(|it| it.is_some()))
 }

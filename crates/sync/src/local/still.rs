@@ -12,9 +12,9 @@ use std::time::Duration;
 use anyhow::Result;
 use keel_client::{Kind, Timestamp};
 use keel_proof::content::CHUNK_BYTES;
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, StatxFlags};
 
-use crate::database::{is_database_on_disk, named_as_log};
+use crate::database::{is_part_on_disk, named_as_log};
 use crate::entry::TICK_SECONDS;
 use crate::listing::folders_above;
 use crate::scope::Subtrees;
@@ -217,51 +217,49 @@ impl<'a> Still<'a> {
         Ok(true)
     }
 
-    /// Reads the recent files that are small, the newest first. They are the ones that may change before they are sent.
-    /// Returns whether each could be read.
+    /// Returns whether each recent file that is small could be read.
     fn pin(&self, entries: &mut Entries, pin: Pin) -> bool {
-        let mut recent = Vec::from_iter(locals(entries).filter(|it| it.stamp.changed.seconds >= self.since));
-        recent.retain(|entry| entry.attributes.kind != Kind::Folder && entry.stamp.size <= CHUNK_BYTES);
-        recent.sort_by_key(|entry| std::cmp::Reverse(entry.stamp.changed));
-        let mut room = PINNED_BYTES;
-        let mut has_all = true;
-        for entry in recent {
-            let Some(left) = room.checked_sub(entry.stamp.size.max(PAGE_BYTES)) else { continue };
-            room = left;
-            if entry.pinned.is_some() || entry.may_be_sent_newer() {
-                continue;
-            }
-            match entry.with_its_bytes().filter(|now| pin == Pin::AsItIs || now.stamp.is_like(entry.stamp)) {
-                Some(pinned) => *entry = pinned,
-                None => has_all = false,
-            }
-        }
-        has_all
+        let is_recent = |entry: &LocalEntry| entry.stamp.changed.seconds >= self.since;
+        pin_recent(entries, is_recent, |listed, now| pin == Pin::AsItIs || now.stamp.is_like(listed.stamp))
     }
+}
+
+/// Reads the recent files that are small, the newest first. They are the ones that may change before they are sent.
+/// Returns whether each could be read, in a state that `may_stand_for` the listed one.
+pub fn pin_recent(
+    entries: &mut Entries,
+    is_recent: impl Fn(&LocalEntry) -> bool,
+    may_stand_for: impl Fn(&LocalEntry, &LocalEntry) -> bool,
+) -> bool {
+    let mut recent = Vec::from_iter(locals(entries).filter(|entry| is_recent(entry)));
+    recent.retain(|entry| entry.attributes.kind != Kind::Folder && entry.stamp.size <= CHUNK_BYTES);
+    recent.sort_by_key(|entry| std::cmp::Reverse(entry.stamp.changed));
+    let mut room = PINNED_BYTES;
+    let mut has_all = true;
+    for entry in recent {
+        let Some(left) = room.checked_sub(entry.stamp.size.max(PAGE_BYTES)) else { continue };
+        room = left;
+        if entry.pinned.is_some() || entry.may_be_sent_newer() {
+            continue;
+        }
+        match entry.with_its_bytes().filter(|now| may_stand_for(entry, now)) {
+            Some(pinned) => *entry = pinned,
+            None => has_all = false,
+        }
+    }
+    has_all
 }
 
 impl LocalEntry {
     /// Whether it goes as it is when it is read. A large file could not be held, and a database has its own rule.
     pub(crate) fn may_be_sent_newer(&self) -> bool {
-        self.attributes.kind == Kind::File
-            && (self.stamp.size > CHUNK_BYTES
-                || named_as_log(&self.path.name().to_string_lossy()).is_some()
-                || is_database_on_disk(self))
+        self.attributes.kind == Kind::File && self.stamp.size > CHUNK_BYTES || is_part_on_disk(self)
     }
 
-    fn with_its_bytes(&self) -> Option<Self> {
-        let pinned = match self.attributes.kind {
-            Kind::Link => {
-                let (folder, name) = self.path.open_parent().ok()?;
-                let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-                let link = rustix::fs::openat(folder, name, flags, Mode::empty()).ok()?;
-                let now = Self::of_stat(&self.path, &rustix::fs::fstat(&link).ok()?).ok()?;
-                let target = rustix::fs::readlinkat(&link, "", Vec::new()).ok()?;
-                Self { pinned: Some(target.into_bytes().into()), ..now }
-            }
-            _ => Self::pinned(&self.path, CHUNK_BYTES)?,
-        };
-        Some(Self { is_in_memory: self.is_in_memory, ..pinned })
+    pub(crate) fn with_its_bytes(&self) -> Option<Self> {
+        let pinned = Self::pinned(&self.path, CHUNK_BYTES)?;
+        let is_same_kind = pinned.attributes.kind == self.attributes.kind;
+        is_same_kind.then_some(Self { is_in_memory: self.is_in_memory, ..pinned })
     }
 }
 

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::sync::{LazyLock, Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
+use keel::raw::database_of;
 use keel_client::{Draft, Error, Kind, Profile};
 use keel_proof::limits::PATH_BYTES;
 use rustix::fs::{Access, AtFlags, FileType, Stat};
@@ -356,9 +357,14 @@ impl<'a> Walk<'a> {
                 self.listing.asides.push(at.path.join(part));
             } else if Draft::is_hidden_name(&text) {
                 self.listing.drafts.push((name, at.path.join(part)));
-            } else if !self.leaves_out(&name, kind.is_dir())
-                && let Err(error) = self.add(at, disk, &folder, part, &name)
-            {
+            } else if self.leaves_out(&name, kind.is_dir()) {
+                // A database's name comes before those of its logs.
+                if let Some(Entry::Local(file)) =
+                    database_of(&name).and_then(|it| self.listing.entries.get_mut(it))
+                {
+                    file.goes_without_logs = true;
+                }
+            } else if let Err(error) = self.add(at, disk, &folder, part, &name) {
                 self.refuse(name, &at.path.join(part), error);
             }
         }

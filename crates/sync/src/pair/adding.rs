@@ -15,7 +15,7 @@ use super::logs::Databases;
 use super::plan::{Removal, Update, Whole};
 use super::record::Agreed;
 use super::{Pair, Plan};
-use crate::database::{Format, INDEX_ENDING, endings, has_whole_pages, is_taken_for_adder};
+use crate::database::{Format, has_whole_pages, is_taken_for_adder, log_endings};
 use crate::upload::{Latest, Ready};
 use crate::{Entry, Listing, Remote, Unstorable, keel_cause};
 
@@ -87,14 +87,14 @@ impl Pair<'_> {
         }
         let is_lacking = |log: &String| updates.binary_search_by(|it| it.name.cmp(log)).is_err();
         // The end of a journal commits, though the database stays as it is.
-        let logs = endings().filter(|ending| *ending != INDEX_ENDING).map(|ending| format!("{name}{ending}"));
+        let logs = log_endings().map(|ending| format!("{name}{ending}"));
         if !updates[at].is_copy() && !logs.filter(is_lacking).any(|log| self.may_have_sent_bytes(&log)) {
             return Ok(Vec::new());
         }
         // If it cannot be read, its save says so.
         let Ok(Some(format)) = Format::of(source, self.session.user).await else { return Ok(Vec::new()) };
         let mut old = Vec::new();
-        for log in format.endings.iter().map(|ending| format!("{name}{ending}")).filter(is_lacking) {
+        for log in format.endings().map(|ending| format!("{name}{ending}")).filter(is_lacking) {
             if Box::pin(is_taken_for_adder(self.session.user, &top.join(&log))).await? {
                 old.push((log, format));
             }
@@ -121,7 +121,7 @@ impl Pair<'_> {
                 databases.add(&update.name, &update.source, format, log);
             } else {
                 update.action = Action::Copy(None);
-                update.database = Some(Whole::of(update));
+                update.database = Some(Whole::of(update, Vec::new()));
                 update.logs.push(Removal { name: log, entry: Entry::Implied, left: None });
             }
         }

@@ -9,8 +9,8 @@ use keel_client::{Kind, User, printable};
 
 use super::judge::Judge;
 use super::plan::{Plan, Removal, Update, Whole};
-use crate::database::{Format, INDEX_ENDING, named_as_log};
-use crate::{Conflict, Entry, Listing};
+use crate::database::{Format, INDEX_ENDING, Reading, named_as_log};
+use crate::{Conflict, Entry, Listing, LocalEntry};
 
 /// The logs that only the destination has, by their database's name.
 #[derive(Default)]
@@ -62,8 +62,8 @@ impl OldLogs {
             let logs = self.0.remove(&update.name).unwrap_or_default();
             match judge_logs(&update, logs, judge).await {
                 Ok(logs) => {
-                    if !logs.is_empty() && update.is_copy() {
-                        update.database = Some(Whole::of(&update));
+                    if !logs.is_empty() {
+                        update.database = Some(Whole::of(&update, Vec::new()));
                     }
                     update.logs = logs;
                     plan.updates.push(update);
@@ -125,21 +125,35 @@ impl Databases {
 /// Has the copies among these planned parts go together. The first is the database.
 fn tie(updates: &mut [Update], parts: &[String]) {
     let found = parts.iter().filter_map(|part| updates.binary_search_by(|it| it.name.cmp(part)).ok());
-    let found = Vec::from_iter(found);
-    let whole = Whole::of(&updates[found[0]]);
-    for at in found {
-        let part = &mut updates[at];
-        let is_index = part.name.strip_prefix(&whole.name) == Some(INDEX_ENDING);
-        if part.is_copy() && part.source.attributes().kind == Kind::File && !is_index {
-            part.database = Some(whole.clone());
-        }
+    let mut found = Vec::from_iter(found);
+    let Some(&database) = found.first() else { return };
+    let index = format!("{}{INDEX_ENDING}", updates[database].name);
+    found.retain(|at| updates[*at].name != index && updates[*at].source.attributes().kind == Kind::File);
+    let (copies, kept): (Vec<_>, Vec<_>) = found.into_iter().partition(|at| updates[*at].is_copy());
+    let kept_logs = kept.iter().filter(|at| **at != database).filter_map(|at| updates[*at].source.local());
+    let whole = Whole::of(&updates[database], kept_logs.cloned().collect());
+    let old_logs = std::mem::take(&mut updates[database].logs);
+    updates[database].database = None;
+    // The old logs go in the same step as the first copy, if there is one.
+    let first = copies.first().copied().unwrap_or(database);
+    if !old_logs.is_empty() {
+        updates[first].database = Some(whole.clone());
+        updates[first].logs.extend(old_logs);
+    }
+    for at in copies {
+        updates[at].database = Some(whole.clone());
     }
 }
 
 impl Whole {
-    pub(super) fn of(database: &Update) -> Arc<Self> {
+    pub(super) fn of(database: &Update, kept_logs: Vec<LocalEntry>) -> Arc<Self> {
         let Update { name, source, old, .. } = database;
-        Arc::new(Self { name: name.clone(), source: source.clone(), old: old.clone() })
+        Arc::new(Self { name: name.clone(), source: source.clone(), old: old.clone(), kept_logs })
+    }
+
+    /// `None` unless the source is local.
+    pub(super) fn reading(&self) -> Option<Reading> {
+        Some(Reading::new(self.source.local()?.clone(), self.kept_logs.clone()))
     }
 }
 

@@ -20,8 +20,8 @@ use crate::local::Disks;
 use crate::order::Place;
 use crate::scope::{Scope, Subtrees};
 use crate::{
-    Conflict, Doubt, Entry, Exclusions, Listing, LocalFolder, LocalPath, Outdated, OutwardLink, Session,
-    Unstorable, Waits,
+    Conflict, Doubt, Entry, Exclusions, Listing, LocalEntry, LocalFolder, LocalPath, Outdated, OutwardLink,
+    Session, Unstorable, Waits,
 };
 
 pub const AT_ONCE: usize = 64;
@@ -85,7 +85,7 @@ pub struct Update {
     pub attributes: Attributes,
     /// This database's logs that only the destination has. They go with it.
     pub logs: Vec<Removal>,
-    /// The copies that have the same one go together.
+    /// The copies that have the same one go together. A database that only loses old logs has one too.
     pub database: Option<Arc<Whole>>,
     pub place: Place,
 }
@@ -95,6 +95,8 @@ pub struct Whole {
     pub name: String,
     pub source: Entry,
     pub old: Option<Entry>,
+    /// The local logs that are not copied, since the destination has their bytes.
+    pub kept_logs: Vec<LocalEntry>,
 }
 
 pub struct Removal {

@@ -1,13 +1,18 @@
 //! An old log never stays beside a newer database.
 
+use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 
+use rustix::process::Signal;
+
+use super::noise;
 use super::watching::{in_keel, stop, watch};
 use crate::harness::{Cluster, Process, eventually};
 use crate::projects::Shell;
 
-/// Adds as many rows as each line of its input says, and closes the database when that ends.
+/// Adds as many rows as each line of its input says, or makes a checkpoint for none. It closes the database when that ends.
 const PROGRAM: &str = "
 import sqlite3, sys
 db = sqlite3.connect(sys.argv[1], isolation_level=None)
@@ -16,6 +21,8 @@ db.execute('create table if not exists samples (note)')
 for line in sys.stdin:
     for _ in range(int(line)):
         db.execute('insert into samples values (?)', ('x' * 100,))
+    if not int(line):
+        db.execute('pragma wal_checkpoint')
     print(flush=True)
 db.close()";
 
@@ -23,7 +30,7 @@ struct Database(Process);
 
 impl Database {
     fn open(shell: &Shell, folder: &str) -> Self {
-        std::fs::create_dir_all(shell.path(folder)).unwrap();
+        fs::create_dir_all(shell.path(folder)).unwrap();
         let mut python = Command::new("python3");
         python.args(["-c", PROGRAM]).arg(shell.path(folder).join("samples.db"));
         Self(Process(python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()))
@@ -224,4 +231,87 @@ fn a_database_is_not_replaced_if_its_log_is_refused() {
     assert!(in_keel(&shell, "lab/samples.db") == saved);
     shell.script("keel project set demo --quota unlimited; keel sync lab keel://demo/lab; keel sync keel://demo/lab back");
     assert_eq!(rows(&shell, "back"), "410\n");
+}
+
+/// US6. No notice tells of the index, so a scan takes that while the others wait for their turn.
+#[test]
+fn a_scan_takes_no_database_without_its_log() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut database = Database::open(&shell, "lab");
+    database.add(10);
+    // An open file that has just changed would be given a turn of its own.
+    shell.script("keel sync lab keel://demo/lab; sleep 3.5");
+    let mut command = shell.command("sync --watch --every 1h --scan-every 0.3 lab keel://demo/lab");
+    let up = Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    shell.write("lab/first", "");
+    eventually("the watch has begun", || in_keel(&shell, "lab/first").is_some());
+    up.signal(Signal::STOP);
+    [200, 0, 1].into_iter().for_each(|rows| database.add(rows));
+    shell.script("sleep 3.5");
+    up.signal(Signal::CONT);
+    eventually("the database is saved", || in_keel(&shell, "lab/samples.db") == shell.read("lab/samples.db"));
+    drop(up);
+    shell.run("sync keel://demo/lab back");
+    assert_eq!(rows(&shell, "back"), "211\n");
+}
+
+/// XT2. The write is near the end, which both of the watch's readings have yet to reach.
+#[test]
+fn a_watch_saves_no_page_of_a_transaction_without_its_journal() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let committed = [b"SQLite format 3\0", &noise(1, 64)[16..]].concat();
+    shell.write("lab/x.db", &committed);
+    let mut command = shell.command("sync --watch --every 0.2 lab keel://demo/lab");
+    let up = Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let bytes_read = || {
+        let counts = fs::read_to_string(format!("/proc/{}/io", up.0.id())).unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    while bytes_read() < 2_000_000 {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    up.signal(Signal::STOP);
+    shell.write("lab/x.db-journal", "the old page");
+    let file = File::options().write(true).open(shell.path("lab/x.db")).unwrap();
+    file.write_all_at(b"uncommitted", 63_999_000).unwrap();
+    up.signal(Signal::CONT);
+    eventually("the journal is saved", || in_keel(&shell, "lab/x.db-journal").is_some());
+    let first = shell.command("cat --version 1 keel://demo/lab/x.db").output().unwrap().stdout;
+    let first_request = |name| shell.json(&format!("log keel://demo/lab/{name}"), "request").pop();
+    assert!(first == committed || first_request("x.db") == first_request("x.db-journal"));
+}
+
+/// XT4. A listing never sees the journal beside the file that a link leads to.
+#[test]
+fn no_database_is_saved_without_a_log_that_the_listing_missed() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mut database = Database::open(&shell, "elsewhere");
+    database.add(10);
+    shell.script("mkdir lab; ln -s ../elsewhere/samples.db lab");
+    for copy in ["sync", "cp -r"] {
+        let said = shell.script(&format!("! keel {copy} --follow-links lab keel://demo/lab 2>&1"));
+        assert!(said.contains("samples.db-wal was not listed"), "{said}");
+    }
+    assert_eq!(in_keel(&shell, "lab/samples.db"), None);
+    shell.run("sync --exclude *-wal elsewhere keel://demo/as-asked");
+    database.close();
+    shell.script("keel sync --follow-links lab keel://demo/lab; keel sync keel://demo/lab back");
+    assert_eq!(rows(&shell, "back"), "10\n");
+}
+
+/// XT1.
+#[test]
+fn each_old_log_of_duckdb_goes_with_its_database() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let database = |fill| [&b"checksumDUCK"[..], &[fill; 4084]].concat();
+    let copy = "keel sync lab keel://demo/synced; keel cp -r lab keel://demo/copied; keel sync keel://demo/synced back";
+    shell.write("lab/x", database(1));
+    shell.script(&format!("echo old | tee lab/x.wal lab/x.wal.checkpoint > lab/x.wal.recovery; {copy}"));
+    shell.write("lab/x", database(2));
+    shell.script(&format!("rm lab/x.wal.*; echo new > lab/x.wal; {copy}"));
+    assert_eq!(shell.script("ls back; keel ls keel://demo/copied"), "x\nx.wal\ncopied/x\ncopied/x.wal\n");
 }

@@ -5,8 +5,11 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use rustix::process::Signal;
+
+use super::watching::{in_keel, stop};
 use super::{paused_after_its_plan, resume, text};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually};
 use crate::projects::Shell;
 
 /// So many files lie between the outputs and the markers that several jobs end while they are listed.
@@ -97,6 +100,22 @@ fn a_status_that_changes_after_the_listing_does_not_go_without_its_output() {
     assert_eq!(resume(sync), Some(0));
     shell.run("cp -r --exclude /m keel://demo/d down");
     assert_eq!(text(&shell, "down/status") == "done", shell.path("down/a/out").exists());
+}
+
+/// US5. The first scan finds the status, so no notice has told of it.
+#[test]
+fn nor_does_it_when_a_watch_starts_with_a_backlog() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    fill(&shell);
+    shell.script("sleep 0.1; printf running > up/status; ln -s running up/link; sleep 3.5");
+    let watch = paused_after_its_plan(&shell, "--watch up keel://demo/d");
+    shell.script("echo rows > up/a/out; printf done > draft; mv draft up/status; ln -s done draft; mv -T draft up/link");
+    watch.signal(Signal::CONT);
+    eventually("the output is saved", || in_keel(&shell, "d/a/out").is_some());
+    assert_eq!(stop(watch), Some(0));
+    let made_by = |name| shell.json(&format!("log keel://demo/d/{name}"), "request").remove(0);
+    assert_eq!([made_by("status"), made_by("link")], [made_by("a/out"), made_by("a/out")]);
 }
 
 #[test]

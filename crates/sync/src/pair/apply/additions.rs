@@ -53,10 +53,8 @@ impl Applier<'_> {
         copies: &'a [Update],
         turn: &Turn,
     ) -> Result<Vec<(&'a str, Copied)>> {
-        let mut files = Vec::new();
-        for copy in copies {
-            files.push((&*copy.name, self.ready(copy, &top.join(&copy.name)).await?));
-        }
+        let read = self.read_database(top, database, copies).await?;
+        let mut files = Vec::from_iter(copies.iter().map(|copy| &*copy.name).zip(read));
         for log in &copies[0].logs {
             files.push((&*log.name, Ready::empty(self.user(), &top.join(&log.name)).await?));
         }
@@ -81,7 +79,7 @@ impl Applier<'_> {
         }
         let note = |request| self.note_all_sent(names.iter().copied(), request);
         let to = top.join(&database.name);
-        let saved = save_together(self.user(), &database.source, &to, &parts, turn, note).await?;
+        let saved = save_together(self.user(), &to, &parts, turn, note).await?;
         for ((name, part), saved) in names.into_iter().zip(parts).zip(saved) {
             let Some(ready) = part.save else { continue };
             added.push((name, self.added(name, &part.to, ready, Some(saved))?));

@@ -1,18 +1,68 @@
 //! Carries out the copies of one [database](crate::database) and its logs, and the deletes of its old logs.
 
 use anyhow::{Context, Result};
-use keel_client::Kind;
+use keel_client::{Kind, printable};
+use keel_proof::Metadata;
 
 use super::{Applier, Note};
-use crate::database::{LocalPart, Part, save_together, write_together};
+use crate::database::{LocalPart, Part, Reading, save_together, write_together};
 use crate::pair::judge::Action;
 use crate::pair::plan::{Removal, Update, Whole};
 use crate::pair::record::{Agreed, fetch_of};
 use crate::pass::Changes;
 use crate::turns::Turn;
-use crate::{Copied, Done, LocalChange, Remote};
+use crate::upload::Ready;
+use crate::{Copied, Done, LocalChange, Remote, Report};
 
 impl Applier<'_> {
+    /// Takes out the old logs of the databases of which nothing is copied. ⚠ To remove a journal commits, so each database
+    /// must still be as the destination has it.
+    pub(super) async fn take_logs_that_go_alone(
+        &self,
+        updates: &mut [Update],
+        report: &mut Report,
+    ) -> Vec<Removal> {
+        let mut old_logs = Vec::new();
+        for update in updates.iter_mut().filter(|update| !update.is_copy()) {
+            let Some(database) = update.database.take() else { continue };
+            let logs = std::mem::take(&mut update.logs);
+            match self.require_one_state(database.reading()).await {
+                Ok(()) => old_logs.extend(logs),
+                Err(error) => report.errors.push(error.context(printable(&database.name))),
+            }
+        }
+        old_logs
+    }
+
+    /// Reads each of these parts of one database.
+    pub(super) async fn read_database(
+        &self,
+        top: &Remote,
+        database: &Whole,
+        copies: &[Update],
+    ) -> Result<Vec<Ready>> {
+        let mut reading = database.reading();
+        let mut parts = Vec::new();
+        for copy in copies {
+            let (source, spared) = self.source_of(copy)?;
+            let ready =
+                Ready::of_part(self.user(), &source, &top.join(&copy.name), &Metadata::new(), spared).await?;
+            if let Some((reading, listed)) = reading.as_mut().zip(copy.source.local()) {
+                reading.add(listed, &ready);
+            }
+            parts.push(ready);
+        }
+        self.require_one_state(reading).await?;
+        Ok(parts)
+    }
+
+    async fn require_one_state(&self, reading: Option<Reading>) -> Result<()> {
+        match reading {
+            Some(reading) => reading.require_one_state(self.user()).await,
+            None => Ok(()),
+        }
+    }
+
     /// `copies` are in the order of their names.
     pub(super) async fn copy_database(
         &self,
@@ -45,10 +95,9 @@ impl Applier<'_> {
         turn: &Turn,
     ) -> Result<(Vec<Copied>, Vec<Done>)> {
         let mut parts = Vec::new();
-        for copy in copies {
+        for (copy, ready) in copies.iter().zip(self.read_database(top, database, copies).await?) {
             let to = top.join(&copy.name);
-            let save = Some(self.ready(copy, &to).await?);
-            parts.push(Part { to, condition: self.condition(copy.old.as_ref()), save });
+            parts.push(Part { to, condition: self.condition(copy.old.as_ref()), save: Some(ready) });
         }
         for log in old_logs {
             parts.push(Part {
@@ -60,7 +109,7 @@ impl Applier<'_> {
         let names = copies.iter().map(|it| &*it.name).chain(old_logs.iter().map(|it| &*it.name));
         let note = |request| self.note_all_sent(names.clone(), request);
         let to = top.join(&database.name);
-        let saved = save_together(self.user(), &database.source, &to, &parts, turn, note).await?;
+        let saved = save_together(self.user(), &to, &parts, turn, note).await?;
         let (mut copied, mut deleted) = (Vec::new(), Vec::new());
         for (part, saved) in parts.into_iter().zip(saved) {
             match part.save {

@@ -92,8 +92,8 @@ impl Pair<'_> {
 impl Applier<'_> {
     pub async fn run(&self, plan: Plan, report: &mut Report) {
         let Plan { mut obstacles, mut updates, mut strays, .. } = plan;
-        let in_place = updates.iter_mut().filter(|update| !update.is_copy());
-        self.remove(in_place.flat_map(|database| std::mem::take(&mut database.logs)).collect(), report).await;
+        let old_logs = self.take_logs_that_go_alone(&mut updates, report).await;
+        self.remove(old_logs, report).await;
         // Keel can hold a file and a folder of one name, so there nothing has to go first.
         if !self.is_download() {
             strays.append(&mut obstacles);
@@ -310,6 +310,12 @@ impl Applier<'_> {
     }
 
     async fn ready(&self, update: &Update, to: &Remote) -> Result<Ready> {
+        let (source, spared) = self.source_of(update)?;
+        Ready::of(self.user(), &source, to, &Metadata::new(), spared).await
+    }
+
+    /// What to read, and the attributes that take the place of its own.
+    fn source_of(&self, update: &Update) -> Result<(Source, Attributes)> {
         let source = match (&update.action, &update.old, &update.source) {
             (Action::SetAttributes(_), Some(Entry::Keel(old)), new) => {
                 Source::Keel(old.clone().made_like(new))
@@ -317,8 +323,7 @@ impl Applier<'_> {
             (.., Entry::Local(entry)) if self.pair.is_watched => Source::Growing(entry.clone()),
             (.., entry) => Source::of_entry(entry.clone()).context("there is nothing to copy")?,
         };
-        let spared = attributes_besides(update.attributes, update.source.attributes());
-        Ready::of(self.user(), &source, to, &Metadata::new(), spared).await
+        Ok((source, attributes_besides(update.attributes, update.source.attributes())))
     }
 
     async fn update_local(

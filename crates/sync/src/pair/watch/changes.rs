@@ -142,7 +142,7 @@ impl Changes {
 
     /// The listed names whose turn has not come. A file that is open, and that no notice told of, now gets a turn,
     /// unless another has changed since it was last written.
-    pub fn unready(&mut self, source: &Listing, due: &Names) -> Vec<String> {
+    pub fn unready(&mut self, source: &Listing, due: &Names, pins: &Pins) -> Vec<String> {
         let mut unready = Vec::new();
         let going = source.entries.iter().filter(|(name, _)| !self.schedule.is_for_later(name));
         let mut recent =
@@ -158,7 +158,13 @@ impl Changes {
                 let since = self.schedule.oldest_at(name).unwrap_or_else(Instant::now);
                 self.schedule.note(name.clone(), Event::Written, since);
             }
-            if self.schedule.is_for_later(name) {
+            // ⚠ The listing may have its new state, which may tell of files that the round lacks.
+            let is_too_new = self.schedule.has_been_replaced(name)
+                && !pins.has(name)
+                && entry
+                    .local()
+                    .is_some_and(|it| it.attributes.kind != Kind::Folder && !it.may_be_sent_newer());
+            if is_too_new || self.schedule.is_for_later(name) {
                 unready.push(name.clone());
             }
         }

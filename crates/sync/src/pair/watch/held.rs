@@ -40,7 +40,7 @@ impl Held {
     /// A postponed delete is judged together with what it waited for, which may have turned out to be unreadable.
     pub fn widen(&self, scope: &mut Scope, due: &Names) {
         if due.keys().any(|name| self.postponed.contains_key(name)) {
-            self.awaited.iter().for_each(|name| scope.add(name));
+            self.awaited.iter().for_each(|name| scope.add_with_companions(name));
         }
     }
 

@@ -187,7 +187,8 @@ impl<'a> Watch<'a> {
         // A name that the listing lacks may have been moved just before. A last scan has listed the new name too.
         if !self.changes.schedule.is_hurried {
             self.changes.read_notices()?;
-            let all = BTreeSet::from_iter(self.changes.unready(&source, due));
+            let all = BTreeSet::from_iter(self.changes.unready(&source, due, &pins));
+            // A database goes with all its logs, or not at all.
             let goes = |name: String| source.entries.contains_key(&name) && !all.contains(&name);
             unready.extend(all.iter().filter(|name| !companions(name).any(goes)).cloned());
         }

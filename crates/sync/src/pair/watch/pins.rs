@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use keel::Kind;
 
 use super::schedule::Schedule;
+use crate::local::pin_recent;
 use crate::{Entry, Listing, LocalEntry, LocalPath};
 
 /// How much a round holds in memory. Files of up to [`TINY_BYTES`] do not count.
@@ -14,7 +15,7 @@ const TINY_BYTES: u64 = 4096;
 
 #[derive(Default)]
 pub struct Pins {
-    /// Each closed name, with the number of its last notice at the time. It has no entry unless it is a small file.
+    /// Each closed name, with the number of its last notice at the time. It has no entry unless it is a small file or a link.
     files: BTreeMap<String, (u64, Option<LocalEntry>)>,
     bytes: u64,
 }
@@ -52,14 +53,24 @@ impl Pins {
         schedule.closed().filter(move |(name, notice)| is_outdated(name, *notice)).map(|(name, _)| name)
     }
 
-    /// Puts each file in the place of what the listing has found under its name.
-    pub fn put_into(self, listing: &mut Listing) {
-        for (name, (_, file)) in self.files {
-            if let Some((Entry::Local(listed), file)) = listing.entries.get_mut(&name).zip(file)
-                && listed.attributes.kind == Kind::File
+    pub fn has(&self, name: &str) -> bool {
+        matches!(self.files.get(name), Some((_, Some(_))))
+    }
+
+    /// Puts each file in the place of what the listing has found under its name. It also reads the recent files that had no
+    /// notice, since those would most often have changed before their turn.
+    pub fn put_into(&self, listing: &mut Listing) {
+        for (name, (_, file)) in &self.files {
+            if let Some((Entry::Local(listed), file)) = listing.entries.get_mut(name).zip(file.as_ref())
+                && listed.attributes.kind == file.attributes.kind
             {
-                *listed = file;
+                *listed = file.clone();
             }
         }
+        let may_stand_for = |listed: &LocalEntry, now: &LocalEntry| {
+            let has_grown = now.stamp.inode == listed.stamp.inode && now.stamp.size > listed.stamp.size;
+            now.stamp.is_like(listed.stamp) || has_grown
+        };
+        pin_recent(&mut listing.entries, |entry| !entry.is_settled, may_stand_for);
     }
 }

@@ -194,6 +194,15 @@ impl Schedule {
                 || folders_above(name).chain([name]).any(is_new))
     }
 
+    /// Whether a name that the present round has taken has been written anew and closed since. One that it took while that
+    /// was open has only been finished.
+    pub fn has_been_replaced(&self, name: &str) -> bool {
+        let is_new =
+            |change: &Change| matches!(change.closing, Closing::Closed(Some(_)) | Closing::MovedIn(_));
+        self.taken.get(name).is_some_and(|taken| taken.closing != Closing::Open)
+            && self.waiting.get(name).is_some_and(is_new)
+    }
+
     /// Notes that a local file of this size is being saved.
     pub fn rest(&mut self, name: String, size: u64, now: Instant) {
         self.resting.insert(name, now + self.every.max(Duration::from_secs(size / READ_BYTES_A_SECOND)));

@@ -135,7 +135,9 @@ async fn copy(
         Plan::make(user_ctx, args, look, tries.began).await?;
     let user = &user_ctx.user.clone().keeping_pairs(Plan::paths_of(&copies));
     let is_saved = |copy: &Copy, to: &Address| {
+        // A database goes again with all its logs, since any of them may have changed.
         tries.saved.get(&to.path).is_some_and(|stamp| to.is_folder() || *stamp == copy.stamp())
+            && !matches!(copy, Copy::Upload(source, _, Condition::Always) if source.is_part_of_database())
     };
     copies.retain(|copy| copy.in_keel().is_none_or(|to| !is_saved(copy, to)));
     let mut stamps = BTreeMap::from_iter(

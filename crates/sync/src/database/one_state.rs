@@ -1,0 +1,150 @@
+//! Tells whether a local database and its logs were read in a state that they had together.
+//!
+//! Each file is read in a state that it had. ⚠ Those belong together if, from the listing until after the last reading, only
+//! one of the files has changed, and that one is a log that was read in that time.
+
+use std::fs::File;
+
+use anyhow::{Context, Result, ensure};
+use keel_client::{Kind, User};
+use keel_proof::ProjectId;
+use keel_proof::content::Content;
+
+use super::{Format, has_whole_pages};
+use crate::growing::Changed;
+use crate::upload::Ready;
+use crate::{LocalEntry, LocalPath, Outdated, on_disk};
+
+/// A database as it was listed, and what has been read of it since.
+pub struct Reading {
+    database: LocalEntry,
+    /// What its own file held, if that was read.
+    content: Option<(ProjectId, Content)>,
+    /// The logs that were read, as they were listed.
+    read_logs: Vec<LocalEntry>,
+    /// The logs that the destination has already.
+    kept_logs: Vec<LocalEntry>,
+}
+
+impl Reading {
+    pub fn new(database: LocalEntry, kept_logs: Vec<LocalEntry>) -> Self {
+        Self { database, content: None, read_logs: Vec::new(), kept_logs }
+    }
+
+    /// Notes that the database or a log has been read.
+    pub fn add(&mut self, listed: &LocalEntry, ready: &Ready) {
+        if listed.path.to_path() == self.database.path.to_path() {
+            self.content = Some((ready.project(), ready.content()));
+        } else {
+            self.read_logs.push(listed.clone());
+        }
+    }
+
+    /// For a file that was listed with no log, and may be no database at all.
+    pub async fn require_one_state_if_database(self, user: &User) -> Result<()> {
+        if self.database.attributes.kind != Kind::File || !has_whole_pages(self.database.stamp.size) {
+            return Ok(());
+        }
+        let path = self.database.path.clone();
+        // One that has gone since cannot be asked.
+        match on_disk(move || Ok(Format::on_disk(&path).unwrap_or(None))).await? {
+            Some(_) => self.require_one_state(user).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Call it after the last reading.
+    pub async fn require_one_state(self, user: &User) -> Result<()> {
+        let user = user.clone();
+        on_disk(move || self.require_as_listed().and_then(|()| self.require_same_bytes(&user))).await
+    }
+
+    fn require_as_listed(&self) -> Result<()> {
+        self.require_listed_logs()?;
+        // The database comes last, since a rollback writes it before its journal goes.
+        let now = LocalEntry::at(&self.database.path)?;
+        ensure!(now.is_some_and(|it| it.stamp.is_like(self.database.stamp)), Changed);
+        Ok(())
+    }
+
+    fn require_listed_logs(&self) -> Result<()> {
+        let format = Format::on_disk(&self.database.path)?.ok_or(Changed)?;
+        let mut has_one_moved = false;
+        for ending in format.logs {
+            let path = self.database.path.with_ending(ending);
+            let now = if path.is_taken() { LocalEntry::at(&path)? } else { None };
+            let is_as_listed = |log: &LocalEntry| now.as_ref().is_some_and(|it| it.stamp.is_like(log.stamp));
+            if let Some(log) = find(&self.read_logs, &path) {
+                if !is_as_listed(log) {
+                    ensure!(!has_one_moved && log.pinned.is_none(), Changed);
+                    has_one_moved = true;
+                }
+            } else if let Some(log) = find(&self.kept_logs, &path) {
+                ensure!(is_as_listed(log), Changed);
+            } else if now.is_some_and(|it| it.stamp.size > 0) && !self.database.goes_without_logs {
+                // A new listing will have it.
+                let error = if self.database.is_of_a_moment { Outdated.into() } else { Changed.into() };
+                return Err::<(), anyhow::Error>(error)
+                    .with_context(|| format!("its log {path} was not listed"));
+            }
+        }
+        Ok(())
+    }
+
+    /// A second write within one tick of the disk's clock leaves the stamp as it was.
+    fn require_same_bytes(&self, user: &User) -> Result<()> {
+        if let Some((project, content)) = self.content
+            && !self.database.is_settled
+        {
+            let again = user.contents_of(project, File::open(self.database.path.to_path())?)?;
+            ensure!(again.contains(&content), Changed);
+        }
+        Ok(())
+    }
+}
+
+fn find<'a>(logs: &'a [LocalEntry], path: &LocalPath) -> Option<&'a LocalEntry> {
+    logs.iter().find(|log| log.path.to_path() == path.to_path())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// Lists a DuckDB database with these logs, of which the first are `read`, and then makes the changes.
+    fn is_one_state(logs: &[&str], read: usize, changed: &[&str]) -> bool {
+        let top = tempfile::tempdir().unwrap();
+        let write = |ending: &str, size: usize| {
+            let path = top.path().join(format!("x{ending}"));
+            fs::write(&path, [b"........DUCK", &vec![0; size][..]].concat()).unwrap();
+            LocalEntry::at(&LocalPath::typed(&path).unwrap()).unwrap().unwrap()
+        };
+        let database = write("", 500);
+        let mut read_logs = Vec::from_iter(logs.iter().map(|ending| write(ending, 1)));
+        let kept_logs = read_logs.split_off(read);
+        changed.iter().for_each(|ending| _ = write(ending, 1012));
+        Reading { database, content: None, read_logs, kept_logs }.require_as_listed().is_ok()
+    }
+
+    #[test]
+    fn only_one_log_that_was_read_may_change() {
+        let both = [".wal", ".wal.checkpoint"];
+        assert!(is_one_state(&both, 2, &[]));
+        assert!(is_one_state(&both, 1, &[".wal"]));
+        assert!(!is_one_state(&both, 1, &[".wal.checkpoint"]));
+        assert!(!is_one_state(&both, 2, &both));
+        assert!(!is_one_state(&both, 2, &[""]));
+        assert!(!is_one_state(&[], 0, &[""]));
+    }
+
+    /// XT4.
+    #[test]
+    fn a_log_that_the_listing_missed_is_found() {
+        for ending in [".wal", ".wal.checkpoint", ".wal.recovery"] {
+            assert!(!is_one_state(&[], 0, &[ending]));
+        }
+        assert!(is_one_state(&[], 0, &["-journal"]), "that is no log of DuckDB's");
+    }
+}
