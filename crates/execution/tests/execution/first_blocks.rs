@@ -1,4 +1,4 @@
-//! Rule E5: the blocks that Keel 0.1 made give the same headers now. `../fixtures/README.md` says where they are from.
+//! Rule E5: the blocks that Keel 0.1 and 0.3 made give the same headers now. `../fixtures/README.md` says where they are from.
 
 use std::collections::BTreeMap;
 use std::process::Command;
@@ -9,11 +9,22 @@ use keel_execution::Rules;
 use keel_proof::map::MemoryNodes;
 use keel_proof::*;
 
-const BLOCKS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/first-blocks.xz");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
 #[test]
 fn e5_the_blocks_of_the_first_rules_replay_to_their_headers() {
-    let bytes = Command::new("xz").args(["--decompress", "--stdout", BLOCKS]).output().unwrap().stdout;
+    assert_eq!(replay("first-blocks.xz"), 2095);
+}
+
+#[test]
+fn e5_the_blocks_of_ruleset_3_replay_to_their_headers() {
+    assert_eq!(replay("third-blocks.xz"), 5608);
+}
+
+/// Returns how many blocks the file has.
+fn replay(file: &str) -> usize {
+    let path = format!("{FIXTURES}/{file}");
+    let bytes = Command::new("xz").args(["--decompress", "--stdout", &path]).output().unwrap().stdout;
     let (nodes, verifier) = (Arc::new(MemoryNodes::default()), Verifier::default());
     let (mut states, mut rest, mut replayed) = (BTreeMap::new(), &bytes[..], 0);
     while !rest.is_empty() {
@@ -29,5 +40,5 @@ fn e5_the_blocks_of_the_first_rules_replay_to_their_headers() {
         states.insert(executed.header.root, executed.state);
         replayed += 1;
     }
-    assert_eq!(replayed, 2095);
+    replayed
 }
