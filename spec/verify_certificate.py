@@ -178,7 +178,7 @@ def describe_project(project: SimpleNamespace, fact: SimpleNamespace, time: int)
 
 def check_file(text, cluster):
     """Step 1."""
-    save_proof = decode("SaveProof", read_body(text, "certificate", ("2", "3", "4")))
+    save_proof = decode("SaveProof", read_body(text, "certificate", ("2", "3", "4", "5")))
     project = check_project(save_proof, cluster)
     if save_proof.request:
         version = confirmed(save_proof, (project.id, save_proof.path), "Version").version
@@ -370,7 +370,7 @@ def check_epoch_change(present, epoch_change, has_orders):
     require(first.ring == present.ring and is_next, "a successor is not the next epoch")
     is_handover = epoch_change.variant == "Handover"
     least = present.ruleset if is_handover else min(present.ruleset, max(last.ruleset, 3))
-    require(least <= first.ruleset <= 4, "a ring goes back to earlier rules, or on to unknown ones")
+    require(least <= first.ruleset <= 5, "a ring goes back to earlier rules, or on to unknown ones")
     require(first.ruleset > 3 or not first.recovered_from_tail, "a committee has fields that its rules do not")
     if is_handover and has_orders:
         command = epoch_change.order and not epoch_change.order.decision and epoch_change.order.order.command
@@ -495,7 +495,7 @@ def check_repetition(present: SimpleNamespace, proven_order: SimpleNamespace) ->
     """Step 6. A ring that has kept a lost change of administrators goes on to its repetition."""
     lost, *rotations = *proven_order.rotations, proven_order.order
     is_ours = H("keel/founding/1", proven_order.founding_summary.raw) == present.cluster and not proven_order.decision
-    require(is_ours and present.ruleset >= 3 and present.appointment == order_digest(lost), "it is not the ring's change")
+    require(is_ours and present.ruleset >= 4 and present.appointment == order_digest(lost), "it is not the ring's change")
     require(present.appointment not in map(order_digest, rotations), "the change is not lost")
     check_rotations(present, proven_order.founding_summary.administrators, rotations)
     ours = first_published(lost, "Administrators").record.administrators

@@ -50,7 +50,7 @@ def id_of(folder: Path, own: Path) -> bytes:
 
 
 def check_citation(file: Path, cluster: bytes, folder: Path | None = None) -> dict[str, object]:
-    citation = decode("Citation", read_body(file.read_text(), "citation", ("1", "2")))
+    citation = decode("Citation", read_body(file.read_text(), "citation", ("1", "2", "3")))
     project = check_project(citation, cluster)
     if citation.request:
         attested = confirmed(citation, (project.id, b""), "Cited")

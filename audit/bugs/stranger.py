@@ -3,7 +3,7 @@ import glob, hashlib, hmac, os, re, socket, struct
 from cryptography.hazmat.primitives.asymmetric import ed25519, x25519
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-VERSION = 8  # of the messages, as in crates/wire
+VERSION = 9  # of the messages, as in crates/wire
 VOTES, BATCHES, BULK = range(3)
 
 def _vec(width, data): return len(data).to_bytes(width, "big") + data

@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
-"""One run in which the sites go to the made-up next level, back and forward again, and the level is then raised.
+"""One run in which the sites go to the next release, back and forward again, and the level is then raised.
 
-`levels.py SCENARIO SEED OUT --big`, as root, with the options of run.py. Every user keeps the earlier build. The
-scenario's rounds follow at the new level, and check.py judges the whole record. It prints the longest waits of a steady
-saver in each bucket.
+`levels.py SCENARIO SEED OUT --big`, as root, with the options of run.py. The earlier release is on the path, and
+`KEEL_NEXT` is the folder of the next one's programs. Every user keeps the earlier release. A third of the sites lose
+their power in place of each stop. The scenario's rounds follow at the new level, and check.py judges the whole record.
+It prints the longest waits of a steady saver in each bucket, and fails if one of her saves does.
 """
 
 import run  # First, since it enters the private namespaces.
 
 # isort: split
 
+import os
 import signal
 import statistics
 import threading
@@ -18,7 +20,7 @@ import time
 import load as L
 from world import each, now
 
-NEXT = {"KEEL_MADE_UP_LEVEL": "rehearse"}
+NEXT = {"PATH": os.pathsep.join([os.environ["KEEL_NEXT"], os.environ["PATH"]])}
 
 
 def take_turn(it: run.Run, waiting: list[str]) -> tuple[L.User, str]:
@@ -48,7 +50,11 @@ def roll(it: run.Run, build: dict[str, str]) -> None:
         servers = [server for server in world.servers if server.site == site]
         for server in servers:
             server.variables = build
-        each(lambda server: server.stop(signal.SIGTERM), servers)
+        if len(waiting) % 3 == 1:
+            world.note("fault_begins", kind="power", servers=[server.name for server in servers])
+            each(lambda server: server.cut_power(), servers)
+        else:
+            each(lambda server: server.stop(signal.SIGTERM), servers)
         each(lambda server: server.start(), servers)
         it.calm(f"{site} restarted")
         ok_to_stop(operator, site, "--done")
@@ -64,11 +70,13 @@ def finish(it: run.Run) -> None:
     it.calm("finished")
 
 
-def keep_saving(gateway: L.Gateway, bucket: str, waits: list[float], stop: threading.Event) -> None:
+def keep_saving(gateway: L.Gateway, bucket: str, waits: list[float], failed: list[str], stop: threading.Event) -> None:
     while not stop.is_set():
         began = now()
-        gateway.put((bucket, "pulse"), L.make(bucket, 100))
+        line = gateway.put((bucket, "pulse"), L.make(bucket, 100))
         waits.append(now() - began)
+        if line["outcome"] != "ok":
+            failed.append(f"{bucket}: {line['err']}")
 
 
 def main() -> None:
@@ -79,7 +87,10 @@ def main() -> None:
     stop = threading.Event()
     waits: dict[str, list[float]] = {bucket: [] for bucket in it.load.buckets}
     gateway = L.Gateway(it.load.users[0], 9004)
-    savers = [threading.Thread(target=keep_saving, args=(gateway, *its, stop), daemon=True) for its in waits.items()]
+    failed: list[str] = []
+    savers = [
+        threading.Thread(target=keep_saving, args=(gateway, *its, failed, stop), daemon=True) for its in waits.items()
+    ]
     each(threading.Thread.start, savers)
     steps = {
         "calm": lambda: time.sleep(20),
@@ -100,6 +111,8 @@ def main() -> None:
     stop.set()
     each(threading.Thread.join, savers)
     gateway.process.kill()
+    if failed:
+        raise RuntimeError(f"{len(failed)} saves failed during the upgrade: {failed[:3]}")
     run.play(it)
 
 

@@ -1,6 +1,6 @@
 # OP53a: a ring that kept a lost `rotate` took no order under its repetition
 
-**State:** fixed
+**State:** fixed in a cluster that is founded at level 4, and open in an older one, whose clients of 0.3.0 [could not verify the handover](../opening-level-4.md)
 
 A model found it with [OP53](OP53.md). Such a ring saved, and took the catalog's news. But it could not be moved or recovered, and a later `rotate` did not reach it.
 

@@ -37,7 +37,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FM23](FM23.md): sites that take turns through a pipe get a conflict's copy at each turn
 - [G4b](G4b.md): an overload of minutes takes about a minute to clear
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
+- [GS7a](GS7a.md): a link of an upgraded cluster sees old deletes
 - [GS9](GS9.md): one changed log stops an instrument after a quiet day
+- [GS10](GS10.md): a link's holder could read the catalog
 - [GU9](GU9.md): `sed -i` fails where a split cuts its folder
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
@@ -69,6 +71,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [NO8a](NO8a.md): a file that was moved to other servers gets no fallback
 - [NR8](NR8.md): at a site that is cut off, someone else's project makes a member's list fail
 - [OP38c](OP38c.md): Python is not told that its save has removed the last recovery key
+- [OP53a](OP53a.md): a ring that kept a lost `rotate` took no order under its repetition
 - [OP61](OP61.md): a `rotate` leaves a server that was added in an outage unable to start
 - [OU1](OU1.md): a guest's file is a symbolic link in an owner's s3fs-fuse mount
 - [OU2](OU2.md): an adder who may also read cannot sync a closed database
@@ -330,6 +333,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [FG9](FG9.md): with versioning suspended, a read at a time gave replaced bytes
 - [FK1](FK1.md): a new owner's lost `unshare` was not put back
 - [FK2](FK2.md): a revoked user's refused `project recover` undid a removal
+- [FL1](FL1.md): `recover` gave up on rings that were back and saving
 - [FM1](FM1.md): SQLite in WAL mode lost commits when two sites wrote
 - [FM2](FM2.md): another program used up the error that `sync FOLDER` should have given
 - [FM3](FM3.md): what was written under a lock went to a conflict copy
@@ -490,7 +494,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [GS5](GS5.md): a drop box's limit did not bound the disks
 - [GS7](GS7.md): a guest was denied her folder's past, and a link saw old deletes
 - [GS8](GS8.md): an adder's second sync overwrote a conflict
-- [GS10](GS10.md): a link's holder could read the catalog
 - [GS11](GS11.md): an adder set the mode of another's folder
 - [GS12](GS12.md): `link rm` did nothing while one ring was down
 - [GU1](GU1.md): someone who may add to a nested folder was denied past a split
@@ -936,7 +939,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP51](OP51.md): a dismissed manager's invitations were listed as open
 - [OP52](OP52.md): `recover` seated a server of a second `add`, and did not list it
 - [OP53](OP53.md): a ring that kept a lost `rotate` never again took a revocation
-- [OP53a](OP53a.md): a ring that kept a lost `rotate` took no order under its repetition
 - [OP54](OP54.md): under a repeated `rotate`, `add` succeeded and was forgotten
 - [OP55](OP55.md): a user who saw only the first of two lost `rotate`s is shut out of the catalog
 - [OP56](OP56.md): one ring that was down made `accept-loss` skip every lost `unshare`
@@ -1026,6 +1028,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [SN10a](SN10a.md): a sweep dropped a restored version at once, if its own batch replaced the restoration
 - [SZ1](SZ1.md): a first sync takes gigabytes of memory
 - [SZ2](SZ2.md): a member that was away from a large, busy ring did not vote for minutes
+- [TO1](TO1.md): `recover --key FILE` left every ring serving nobody
 - [TR1](TR1.md): after a recovery and a rotation, only the retired administrators' invitations worked
 - [TR2](TR2.md): `project restore` brought back a stranger's project, and bound the name to it
 - [TR2a](TR2a.md): `project restore` accepted a private project's new name on the catalog's word

@@ -21,7 +21,8 @@ impl<T: Transport> Operator<T> {
     /// Each server's changes of administrators, and its revocations from this date on. None is verified.
     pub(crate) async fn kept_by_servers(&self, date: Time) -> Vec<Vec<Order>> {
         let servers = Vec::from_iter(self.directory.servers.keys().copied());
-        let question = Question::Kept(date, self.transport.delegation());
+        let asker = (self.directory.level() >= keel_proof::Ruleset::V4).then(|| self.transport.delegation());
+        let question = Question::Kept(date, asker);
         let replies = self.ask_each(&servers, &question).await.into_iter();
         replies
             .filter_map(|(_, heard)| match heard.reply {

@@ -29,8 +29,12 @@ pub struct Invite {
 
 impl Document for Invite {
     const KIND: &'static str = "invite";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
     const OLDEST_FORMAT: u32 = 3;
+
+    fn format(&self) -> u32 {
+        if self.directory_file.founding.began_with_open_records() { 5 } else { 4 }
+    }
 }
 
 impl Invite {
@@ -221,7 +225,9 @@ impl Operator<Remote> {
         let rings = directory.rings.values().filter(|founded| founded.ring != RingId::CATALOG);
         let told = rings.map(async |founded| {
             let mut told = user.appoint(&founded.range).await;
-            if let Err(keel_client::Error::Refused(keel_proof::Refusal::Denied)) = told {
+            if let Err(keel_client::Error::Refused(keel_proof::Refusal::Denied)) = told
+                && directory.oldest_clients() >= keel_proof::Ruleset::V4
+            {
                 self.pass_lost_changes(founded.ring).await;
                 told = user.appoint(&founded.range).await;
             }

@@ -48,8 +48,8 @@ pub enum Question {
     Read(Box<Read>),
     /// Leaves a revocation with a server.
     Keep(Box<Order>),
-    /// What a server has kept, with the revocations from this date on.
-    Kept(Time, Delegation),
+    /// What a server has kept, with the revocations from this date on. From level 4 it says who asks.
+    Kept(Time, Option<Delegation>),
 }
 
 pub struct Heard {
@@ -66,7 +66,8 @@ impl Question {
             Self::Holdings => Message::Reads(ToReads::GetStatus(tag)),
             Self::Reserve(proven_order) => Message::Reads(ToReads::Reserve(tag, proven_order)),
             Self::Keep(order) => Message::Reads(ToReads::Keep(tag, order)),
-            Self::Kept(date, delegation) => Message::Reads(ToReads::GetKept(tag, date, delegation)),
+            Self::Kept(date, None) => Message::Reads(ToReads::GetKept(tag, date)),
+            Self::Kept(date, Some(asker)) => Message::Reads(ToReads::GetKeptAs(tag, date, asker)),
             Self::Read(read) => Message::Reads(ToReads::Read(Box::new(Read { tag, ..*read }))),
             Self::AdminOrder(instruction) => Message::Consensus(ToConsensus::AdminOrder(tag, instruction)),
         }

@@ -46,7 +46,7 @@ impl Execution {
     /// appointment already, this succeeds and ends no epoch.
     pub(crate) fn appoint(&mut self, id: RequestId, request: &Request, listed: &[Order]) -> Step {
         let current = &self.rules.committee;
-        let may_have_kept_one = self.follows(Ruleset::V3) && current.ring != RingId::CATALOG;
+        let may_have_kept_one = self.all_clients_know(Ruleset::V4) && current.ring != RingId::CATALOG;
         let (lost, rotations) =
             if may_have_kept_one { Order::split_off_lost(listed) } else { (None, listed) };
         let appointment = rotations.last().map(Order::digest);

@@ -191,13 +191,13 @@ impl Execution {
         if ruleset >= Ruleset::V3 && is_new_second(parent.time, time) {
             execution.end_grants()?;
         }
-        let is_upgraded = parent.ruleset < Ruleset::V3 && ruleset >= Ruleset::V3 && parent.height > Height(0);
+        let is_upgraded = parent.ruleset < Ruleset::V4 && ruleset >= Ruleset::V4 && parent.height > Height(0);
         if is_upgraded && rules.committee.ring != RingId::CATALOG {
             execution
                 .queue_recovery_keys(rules.committee.range.start.project, KeyringWalk::from_the_end())?;
         }
         let is_due = parent.ruleset < ruleset || is_new_second(parent.time, time);
-        if ruleset >= Ruleset::V3 && rules.committee.ring == RingId::CATALOG && is_due {
+        if execution.all_clients_know(Ruleset::V4) && rules.committee.ring == RingId::CATALOG && is_due {
             execution.state.open_earlier_records()?;
         }
         Ok(execution)
@@ -207,6 +207,11 @@ impl Execution {
     /// that old blocks replay (rule E5).
     pub(crate) fn follows(&self, ruleset: Ruleset) -> bool {
         self.rules.committee.ruleset >= ruleset
+    }
+
+    /// Whether every client that the cluster serves under this batch's rules can verify what these rules add (rule E11).
+    pub(crate) fn all_clients_know(&self, ruleset: Ruleset) -> bool {
+        self.rules.directory.founding.oldest_clients(self.rules.committee.ruleset) >= ruleset
     }
 
     /// The [`Version::born`](keel_proof::Version::born) of the versions that this batch makes.

@@ -2,7 +2,7 @@
 
 use keel_proof::content::Content;
 use keel_proof::{Condition, Metadata, Outcome, ProjectId, Refusal, Request, RequestId, StackInfo};
-use keel_proof::{Deletion, Key, Right, Version, VersionNumber};
+use keel_proof::{Deletion, Key, Right, Ruleset, Version, VersionNumber};
 
 use crate::execution::{Execution, Step, require};
 use crate::overlaps;
@@ -22,7 +22,7 @@ impl Execution {
             return Ok(Outcome::Absent(latest));
         }
         // She is answered as if the folder had a record.
-        if !live && self.adds_anothers_folder(request)? {
+        if !live && self.follows(Ruleset::V4) && self.adds_anothers_folder(request)? {
             require(condition == Condition::Absent, Refusal::Denied)?;
             return Ok(Outcome::Conflict { latest, live: true });
         }

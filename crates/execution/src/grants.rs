@@ -63,7 +63,10 @@ impl Execution {
         }
         if let Some(right) = right.filter(|_| until.is_none_or(|until| until > self.time)) {
             let by = if link.is_some() { request.author } else { self.member_behind(request)? };
-            let start = Start { height: self.born(), serial: self.state.serial_before()? };
+            let mut start = None;
+            if self.follows(Ruleset::V4) {
+                start = Some(Start { height: self.born(), serial: self.state.serial_before()? });
+            }
             holding.grants.push(Grant { folder, right, until, by, at, start, link });
         }
         require(holding.grants.len() <= MOST_GRANTS, Refusal::Quota)?;

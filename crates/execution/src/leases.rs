@@ -11,7 +11,7 @@ use keel_proof::lease::{
 };
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Chore, ChoreKind, LeaseWalk};
-use keel_proof::{Key, Move, ProjectId, Refusal, Request, Right};
+use keel_proof::{Key, Move, ProjectId, Refusal, Request, Right, Ruleset};
 
 use crate::execution::{Execution, Step, require};
 
@@ -61,7 +61,11 @@ impl Execution {
                 require(count < Some(MOST_LEASES) || !search.lapsed.0.is_empty(), Refusal::TooManyLeases)?;
                 self.pass(search.lapsed)?;
                 if count.is_none() {
-                    self.queue_old_leases(key.project, LeaseWalk::below(""), DROP_EVERY)?;
+                    self.queue_old_leases(
+                        key.project,
+                        LeaseWalk::all_under(self.rules.committee.ruleset),
+                        DROP_EVERY,
+                    )?;
                 }
             }
         }
@@ -94,13 +98,18 @@ impl Execution {
     }
 
     fn search_path<'a>(&mut self, search: &mut Search<'a>, path: &'a str, kind: LeaseKind) -> Step {
-        for folder in path.rmatch_indices('/').map(|(slash, _)| &path[..=slash]).chain([""]) {
+        let top = self.follows(Ruleset::V4).then_some("");
+        for folder in path.rmatch_indices('/').map(|(slash, _)| &path[..=slash]).chain(top) {
             if !search.folders.insert(folder) {
                 break;
             }
             self.search(search, LeaseWalk::against(folder, LeaseKind::Exclusive))?;
         }
-        let own = if is_folder(path) { LeaseWalk::below(path) } else { LeaseWalk::against(path, kind) };
+        let own = if self.is_leased_as_a_folder(path) {
+            LeaseWalk::below(path)
+        } else {
+            LeaseWalk::against(path, kind)
+        };
         self.search(search, own)
     }
 
@@ -121,6 +130,11 @@ impl Execution {
         }
     }
 
+    /// Before ruleset 4 a project's top is no folder.
+    pub(crate) fn is_leased_as_a_folder(&self, path: &str) -> bool {
+        if self.follows(Ruleset::V4) { is_folder(path) } else { path.ends_with('/') }
+    }
+
     /// A ring that has split still has the other half's leases, and never hears of their ends.
     pub(crate) fn decides_lease_of(&self, key: &Key) -> bool {
         let range = &self.rules.committee.range;
@@ -138,7 +152,11 @@ impl Execution {
         for step in 0..steps {
             let Some((key, lease)) = self.state.next_lease(project, &mut walk)? else {
                 if self.state.count_of_leases(project)? > Some(0) {
-                    self.queue_old_leases(project, LeaseWalk::below(""), DROP_EVERY)?;
+                    self.queue_old_leases(
+                        project,
+                        LeaseWalk::all_under(self.rules.committee.ruleset),
+                        DROP_EVERY,
+                    )?;
                 } else {
                     self.state.clear_leases(project)?;
                 }

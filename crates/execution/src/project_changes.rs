@@ -106,8 +106,6 @@ impl Execution {
         self.require_governed(project)?;
         require(self.state.watermark(project)?.number == after && after < change.number, Refusal::Outdated)?;
         require(self.knows_author_of(change)?, Refusal::Outdated)?;
-        // The first ring may have raised its rules before this one.
-        require(change.lowered().is_none() || self.follows(Ruleset::V3), Refusal::Outdated)?;
 
         let mut vouchers = self.state.vouchers(project)?;
         if self.count_word(&mut vouchers, server, Hash::of("keel/project-change/1", change)) {
@@ -145,7 +143,9 @@ impl Execution {
             self.void_grants(project)?;
             return Ok(self.state.set_confirmed(project, Confirmed::Awaited)?);
         }
-        if let Some(keys) = change.lowered() {
+        if self.follows(Ruleset::V4)
+            && let Some(keys) = change.lowered()
+        {
             return self.lower_recovery_keys(project, &keys);
         }
         let (signed, _) = change.signed().ok_or(Refusal::Invalid)?;

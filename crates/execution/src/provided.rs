@@ -5,10 +5,9 @@
 //! - X9. If another ring holds part of such a name, the update needs a stamp which its ring gave before the name was cleared
 //!   there. A clearing changes its own ring's stamp, so two rivals cannot both succeed.
 
-use keel_proof::lease::is_folder;
 use keel_proof::map::MissingNode;
 use keel_proof::provided::{Clash, Guard, Names, Provided, Stamp, folder_names};
-use keel_proof::{Hash, Key, Move, Op, ProjectId, Refusal, Request, RequestId, Right};
+use keel_proof::{Hash, Key, Move, Op, ProjectId, Refusal, Request, RequestId, Right, Ruleset};
 
 use crate::execution::{Execution, Step, require};
 use crate::files::{holds, is_live};
@@ -58,13 +57,22 @@ impl Execution {
                 require(!self.state.lives_below(range, &key)?, Refusal::Guard)
             }
             Guard::Leased(_) => {
-                require(self.decides_lease_of(&key), Refusal::SpansRings)?;
+                let is_here = if self.follows(Ruleset::V4) {
+                    self.decides_lease_of(&key)
+                } else {
+                    range.contains(&key)
+                };
+                require(is_here, Refusal::SpansRings)?;
                 self.require_own_lease(request, &key)
             }
             // The move or the delete itself looks for the leases.
             Guard::Unleased(path) => {
                 require(matches!(request.op.plain(), Op::Move(_) | Op::Delete { .. }), Refusal::Invalid)?;
-                let is_here = if is_folder(path) { range.has_all_below(&key) } else { range.contains(&key) };
+                let is_here = if self.is_leased_as_a_folder(path) {
+                    range.has_all_below(&key)
+                } else {
+                    range.contains(&key)
+                };
                 require(is_here, Refusal::SpansRings)
             }
         }

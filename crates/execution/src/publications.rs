@@ -125,7 +125,7 @@ impl Execution {
             false => self.state.staged_changes(project, &publication)?,
         };
         // That quick walk misses those of this very batch.
-        if changes.len() != publication.changes as usize && self.follows(Ruleset::V3) {
+        if changes.len() != publication.changes as usize && self.follows(Ruleset::V4) {
             changes = self.state.bundled_changes(project, &publication)?;
         }
         require(changes.len() == publication.changes as usize, Refusal::Outdated)?;

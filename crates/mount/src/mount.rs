@@ -100,6 +100,7 @@ impl Mount {
             may_save_links: may_write_anywhere,
             holder: Some(Holder(journal.name_of_mount(&options.journals)?)).filter(|_| may_write),
             is_writable: may_write && !only_reads,
+            level: exact.level(),
             tell: Box::new(move |notice| {
                 // If the disk is full, it is at least said.
                 _ = notices.add_notice(&notice);

@@ -73,7 +73,9 @@ impl Hello {
     ) -> Result<Self, Refusal> {
         let version = u16::from_le_bytes(*body.first_chunk().ok_or(Refusal::Malformed)?);
         let check_version = |is_server| {
-            if versions_taken(build_level(), directory.level(), is_server).contains(&version) {
+            if versions_taken(build_level(), &directory.founding, directory.level(), is_server)
+                .contains(&version)
+            {
                 Ok(())
             } else {
                 Err(Refusal::Version { server: version_at(build_level()), dialer: version })

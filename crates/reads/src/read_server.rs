@@ -8,7 +8,7 @@ use keel_machine::{
     Action, Context, Event, Input, Instant, Link, Machine, Notice, Now, Part, Peer, Recovered, Ticket,
 };
 use keel_proof::content::ChunkId;
-use keel_proof::{Delegation, Directory, EpochChain, Order, Query, RingId, Role};
+use keel_proof::{Delegation, Directory, EpochChain, Order, Query, RingId, Role, Ruleset, Time};
 use keel_wire::Message;
 use keel_wire::admin::Holdings;
 use keel_wire::chunks::{ToChunks, Transfer};
@@ -165,6 +165,7 @@ impl ReadServer {
             | ToReads::Reserve(..)
             | ToReads::Keep(..)
             | ToReads::GetKept(..)
+            | ToReads::GetKeptAs(..)
             | ToReads::Carry { .. }
             | ToReads::Carried(..)
             | ToReads::Countersign { .. }
@@ -239,8 +240,20 @@ impl ReadServer {
         }
     }
 
+    fn kept_orders_since(&self, date: Option<Time>) -> Reply {
+        Reply::KeptOrders(self.kept_orders.since(&self.topology.context.directory, date))
+    }
+
+    /// Rule Q13 does not hold while the cluster serves clients of level 3.
+    fn catalog_is_open(&self) -> bool {
+        self.topology.context.directory.oldest_clients() < Ruleset::V4
+    }
+
     /// Rule Q13, for what a server holds outside the catalog. An old copy of that will do, since a recovery must ask.
     fn may_read_catalog(&self, from: Peer, delegation: &Delegation) -> bool {
+        if self.catalog_is_open() {
+            return true;
+        }
         let (context, key) = (&self.topology.context, &delegation.user);
         let Peer::Client(link) = from else { return false };
         let catalog = self.mirrors.get(&RingId::CATALOG).and_then(|it| it.served().or(it.unserved()));
@@ -300,10 +313,13 @@ impl ReadServer {
                 self.kept_orders.keep_revocation(&self.topology.context, order, out);
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
             }
-            ToReads::GetKept(tag, date, delegation) => {
+            ToReads::GetKept(tag, date) => {
+                let date = self.catalog_is_open().then_some(*date);
+                return out.push(Action::Send(from, Message::Reply(*tag, self.kept_orders_since(date))));
+            }
+            ToReads::GetKeptAs(tag, date, delegation) => {
                 let date = self.may_read_catalog(from, delegation).then_some(*date);
-                let orders = self.kept_orders.since(&self.topology.context.directory, date);
-                return out.push(Action::Send(from, Message::Reply(*tag, Reply::KeptOrders(orders))));
+                return out.push(Action::Send(from, Message::Reply(*tag, self.kept_orders_since(date))));
             }
             ToReads::Carry { reply_to, update } => {
                 if let (Peer::Client(link), Some(snapshot)) =

@@ -59,6 +59,7 @@ struct Seat {
     /// The member's place in the committee.
     place: usize,
     first_key: Key,
+    rules: Ruleset,
     watermarks: Watermarks,
     /// Whether the ring has part of a project whose first ring is another.
     continues_a_project: bool,
@@ -149,6 +150,7 @@ impl Propagation {
                 if let Entry::Vacant(entry) = tasks.entry(ring) {
                     // Dropping the set ends its tasks.
                     let set = entry.insert(tokio::task::JoinSet::new());
+                    set.spawn(Arc::clone(&self).vouch_for_catalog(ring));
                     set.spawn(Arc::clone(&self).follow_catalog(ring));
                     set.spawn(Arc::clone(&self).follow_first_ring(ring));
                     set.spawn(Arc::clone(&self).settle_share(ring));
@@ -162,16 +164,23 @@ impl Propagation {
         }
     }
 
-    /// One import is enough, so the members take turns: each waits one period more than the member before it, and
-    /// acts only if the ring is still behind then.
-    async fn follow_catalog(self: Arc<Self>, ring: RingId) {
-        let mut wait = Wait::default();
+    /// ⚠ This has a task of its own, since an import may wait for it.
+    async fn vouch_for_catalog(self: Arc<Self>, ring: RingId) {
         loop {
             sleep(PERIOD).await;
             if let Some((key, catalog)) = self.catalog_to_vouch_for(ring) {
                 let (user, op) = (self.user(), Op::VouchForCatalog(Box::new(catalog)));
                 self.note(ring, async { user.submit(&user.prepare(key, op)?).await }.await);
             }
+        }
+    }
+
+    /// One import is enough, so the members take turns: each waits one period more than the member before it, and
+    /// acts only if the ring is still behind then.
+    async fn follow_catalog(self: Arc<Self>, ring: RingId) {
+        let mut wait = Wait::default();
+        loop {
+            sleep(PERIOD).await;
             let end = self.news.load(Ordering::Relaxed);
             let Some(seat) = self.seat(ring).filter(|seat| seat.watermarks.news < end) else { continue };
             let mut after = seat.watermarks.news;
@@ -234,7 +243,7 @@ impl Propagation {
                 self.seat(ring).filter(|seat| seat.continues_a_project || seat.continues_a_closed_project)
             {
                 let after = seat.watermarks.project.number;
-                let vouched = self.user().vouch_for_next_change(&seat.first_key, after).await;
+                let vouched = self.user().vouch_for_next_change(&seat.first_key, after, seat.rules).await;
                 // More changes may be waiting, so go on as soon as the ring has applied this one.
                 if self.note(ring, vouched) == Some(true) && self.moves_past(ring, after).await {
                     continue;
@@ -312,6 +321,7 @@ impl Propagation {
         Some(Seat {
             place: committee.members.iter().position(|member| member.identity == me)?,
             first_key: committee.range.start.clone(),
+            rules: committee.ruleset,
             watermarks: state.watermarks(committee.range.start.project).ok()?,
             continues_a_project: committee.range.continued_project().and_then(owners) > Some(0),
             continues_a_closed_project: committee.range.continued_project().is_some_and(is_closed),

@@ -67,9 +67,8 @@ pub enum ToReads {
     ShowLayout(Box<keel_proof::LayoutProof>),
     /// From an operator: keep this revocation (rule O5). Answered as `GetStatus` is.
     Keep(Tag, Box<keel_proof::Order>),
-    /// From an operator: show the changes of administrators that you have kept, and the revocations from this date on. Those
-    /// name people, so they are only for whoever may read the catalog.
-    GetKept(Tag, Time, Delegation),
+    /// As [`Self::GetKeptAs`], from a key that does not say whose it is.
+    GetKept(Tag, Time),
     /// From a client whose connections to the members are not open yet: take this update to them (rule L13).
     Carry {
         reply_to: ReplyTo,
@@ -87,6 +86,9 @@ pub enum ToReads {
         digest: Hash,
         signature: keel_proof::Signature,
     },
+    /// From an operator, at level 4: show the changes of administrators that you have kept, and the revocations from this date
+    /// on. Those name people, so they are only for whoever may read the catalog.
+    GetKeptAs(Tag, Time, Delegation),
 }
 
 /// Where a chunk is: at this offset of the content with this root, which is a version of this file.
@@ -280,6 +282,7 @@ impl ToReads {
             | Self::Reserve(..)
             | Self::Keep(..)
             | Self::GetKept(..)
+            | Self::GetKeptAs(..)
             | Self::ShowLayout(_) => Lane::Batches,
             Self::ReadChunk { .. } => Lane::Bulk,
             Self::Carry { .. } | Self::Countersign { .. } | Self::Countersigned { .. } => Lane::Batches,

@@ -1,11 +1,11 @@
 //! The bytes of the messages that every save and read takes. If one of these fails, this version cannot talk
-//! to the last: raise `VERSION` along with the bytes.
+//! to the last: add a variant instead.
 
 use keel_proof::*;
 use keel_wire::consensus::{ReplyTo, ToConsensus, ToMember, Vote};
 use keel_wire::reads::{Held, Read, Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::{Message, Tag, VERSION};
+use keel_wire::{Message, Tag};
 
 /// `fields` are in hex, and `07*32` stands for a byte 32 times.
 #[track_caller]
@@ -15,7 +15,7 @@ fn assert_bytes(message: Message, fields: &str) {
         vec![u8::from_str_radix(byte, 16).unwrap(); times.parse().unwrap()]
     };
     let bytes: Vec<u8> = fields.split_whitespace().flat_map(expand).collect();
-    assert_eq!((VERSION, encode(&message)), (8, bytes.clone()));
+    assert_eq!(encode(&message), bytes);
     assert_eq!(borsh::from_slice::<Message>(&bytes).unwrap(), message);
 }
 

@@ -25,7 +25,7 @@ pub enum Part {
     Storms,
     /// Every scenario and probe of the outside checker, with real processes and disks. It needs root.
     Soaks,
-    /// Eight sites roll through the made-up next level, under the outside checker. It needs root.
+    /// Eight sites roll from the last release to this one, under the outside checker. It needs root.
     Upgrade,
     /// Ten minutes of each fuzzer.
     Fuzzers,

@@ -6,8 +6,11 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use super::command::{root, run};
+use super::command::{cargo_command, root, run};
 use super::{python, system, tools};
+
+/// The commit of 0.3.0.
+const LAST_RELEASE: &str = "cf968556";
 
 const CHECKER: &str = "audit/promise-check";
 
@@ -30,9 +33,25 @@ pub fn check_briefly() -> Result<()> {
 
 pub fn check_an_upgrade() -> Result<()> {
     let out = empty_folder()?;
-    run(python("levels.py")?.args(["gentle", "1"]).arg(&out).args(["--big", "--seconds", "40"]))?;
+    let mut levels = python("levels.py")?;
+    levels.env("PATH", tools::path_with([build_the_last_release()?, prepare()?])?);
+    levels.env("KEEL_NEXT", tools::programs()?);
+    run(levels.args(["gentle", "1"]).arg(&out).args(["--big", "--seconds", "40"]))?;
     run(python("check.py")?.arg(&out))
         .with_context(|| format!("the record and logs are in {}", out.display()))
+}
+
+/// Builds it from the history, unless it is there from last time. Returns the folder of its programs.
+fn build_the_last_release() -> Result<PathBuf> {
+    let checkout = tools::folder(&format!("release-{LAST_RELEASE}"))?;
+    if !checkout.exists() {
+        run(Command::new("git").args(["clone", "--quiet", "--no-checkout"]).arg(root()).arg(&checkout))?;
+    }
+    run(Command::new("git").arg("-C").arg(&checkout).args(["checkout", "--quiet", LAST_RELEASE]))?;
+    let mut build = cargo_command();
+    build.args("build --locked --package keel-cli --package keel-lab --manifest-path".split(' '));
+    run(build.arg(checkout.join("Cargo.toml")).arg("--target-dir").arg(checkout.join("target")))?;
+    Ok(checkout.join("target/debug"))
 }
 
 /// Every scenario and every probe.

@@ -125,19 +125,19 @@ fn sites_roll_forward_back_and_forward_and_the_clients_of_the_level_before_go_on
     assert_eq!(formats(&cluster, "a-1"), before);
 
     let said = succeeds(&mut finish(&cluster, &["--without", "d"]));
-    for words in ["Servers that are behind: d-1.", "vera. It works until", "Every ring is at level 4."] {
+    for words in ["Servers that are behind: d-1.", "vera. It works until", "Every ring is at level 5."] {
         assert!(said.contains(words), "{said}");
     }
     eventually("the server that is behind stops", || cluster.has_exited("d-1"));
     let log = fs::read_to_string(cluster.path("d-1/log")).unwrap();
-    assert!(log.contains("the cluster is at level 4, and this version of Keel only at 3"), "{log}");
+    assert!(log.contains("the cluster is at level 5, and this version of Keel only at 4"), "{log}");
     cluster.start_with("d-1", NEXT);
     cluster.await_all_well();
     assert!(succeeds(&mut finish(&cluster, &[])).contains("nothing to finish"));
 
     eventually("the folder has its new format", || formats(&cluster, "a-1").contains("made-up"));
     assert!(cluster.stop("a-1", Signal::TERM));
-    fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, "the cluster is at level 4");
+    fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, "the cluster is at level 5");
     cluster.start_with("a-1", NEXT);
     drop(stop);
     check_old_clients(&cluster, saver.join().unwrap());

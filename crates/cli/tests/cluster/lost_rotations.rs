@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use crate::harness::{eventually, fails, succeeds};
 use crate::lost_layout::{backed_up, directory_of, restore, start_from_backup};
 use crate::set_aside::has_set_aside;
-use crate::site_by_site::Installation;
+use crate::site_by_site::{Installation, SITES};
 
 /// An order from a profile and a key that know only what the backups have.
 pub fn from_the_backups(cluster: &Installation, arguments: &[&str]) -> Command {
@@ -67,6 +67,35 @@ fn recovered_with(new: &[&str], lost: &str) -> Installation {
     }
     unaware(&cluster, &["recover", "--lost", lost]);
     cluster
+}
+
+/// TO1. The servers' kept revocation of Eve must reach that profile too.
+#[test]
+fn a_recovery_from_a_new_profile_needs_only_the_administrators_keys() {
+    let cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "eve"]));
+    succeeds(&mut cluster.keel("eve", &["login", "eve.invite"]));
+    let mut cluster = backed_up(cluster);
+    succeeds(&mut cluster.order(&["revoke", "eve"]));
+    for site in SITES {
+        let kept = |folder: &str| cluster.path(&format!("{site}-1{folder}/identity.key.kept"));
+        fs::copy(kept(""), kept(".backup")).unwrap();
+    }
+    restore(&mut cluster);
+    for person in ["ann", "bo"] {
+        fs::copy(cluster.path(&format!("{person}/user.key")), cluster.path(&format!("{person}.key")))
+            .unwrap();
+    }
+    succeeds(&mut cluster.keel("laptop", &["login", "keel-servers/founding.keel", "--site", "a"]));
+    succeeds(
+        &mut cluster.keel("laptop", &["admin", "recover", "--yes", "--key", "ann.key", "--key", "bo.key"]),
+    );
+    succeeds(&mut cluster.keel("bo", &["accept-loss"]));
+    let users = succeeds(&mut cluster.keel("bo", &["admin", "users"]));
+    assert!(
+        users.lines().any(|line| line.contains("eve") && line.to_lowercase().contains("revoked")),
+        "{users}"
+    );
 }
 
 #[test]
@@ -180,8 +209,8 @@ fn rings_that_kept_the_change_take_a_revocation(is_repeated: bool) -> Installati
         fails(rotate.args(["--pass-over", "2,4,6,8"]), 5, "retired keys can still take those rings over");
     }
     second.iter().for_each(|name| cluster.start(name));
-    // It may end before those servers have heard of the catalog's new era.
-    cluster.order(&["recover"]).output().unwrap();
+    // FL1: it gets there before the members of those rings have vouched for the catalog's new era.
+    succeeds(&mut cluster.order(&["recover"]));
     cluster.keel("ann", &["accept-loss"]).output().unwrap();
     eventually("every ring has the revocation", || {
         let said = cluster.order(&["revoke", "una"]).output().unwrap().stdout;

@@ -366,8 +366,8 @@ fn files_of_another_format_are_refused_by_name() {
     fs::write(cluster.path("a-1/server.toml"), "").unwrap();
     for (text, reason) in [
         (
-            directory_file.replace("keel cluster 4", "keel cluster 5"),
-            "in format 5, which this version of Keel cannot read (it writes format 4)",
+            directory_file.replace("keel cluster 5", "keel cluster 6"),
+            "in format 6, which this version of Keel cannot read (it writes format 5)",
         ),
         (directory_file[..directory_file.len() - 9].to_owned(), "damaged or cut short"),
     ] {

@@ -14,10 +14,11 @@ use crate::harness::{KEEL, Process, STATUS, eventually, keel, succeeds};
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
 /// Each release, with the SHA-256 of its archive.
-const RELEASES: [(&str, &str); 3] = [
+const RELEASES: [(&str, &str); 4] = [
     ("0.1.0", "11ef3dcacfeca5551487c0c4688b7a0d39ff0fcb3e2718610b6217bd45e76f8b"),
     ("00a1d654", "52aa30c571dfb0d3913cd1c55493f3687fc42355833d45bb8a0ffb57e4c84f35"),
     ("569b872d", "7dc3ebab1375e2e94df93b87aeb579ff631125beb5aeafc2a7e0d650386981fd"),
+    ("0.3.0", "5190b83bf376ce4c87bd0a7611c575d3827b5dfdabc14def2fe44fa1cb0bc5a4"),
 ];
 
 const SERVERS: [&str; 5] = ["a-1", "b-1", "c-1", "d-1", "a-cache"];
@@ -74,6 +75,14 @@ impl Archive {
     #[track_caller]
     fn run(&self, person: &str, line: &str) -> String {
         succeeds(self.command(person, line).args(["--timeout", "60"]))
+    }
+
+    fn finish_the_upgrade(&self) {
+        let mut line = "admin upgrade finish --yes".to_owned();
+        if self.folder.path().join("profiles/deputy").exists() {
+            line += " --key profiles/deputy/user.key";
+        }
+        self.run("admin", &line);
     }
 
     fn read(&self, name: &str) -> String {
@@ -183,6 +192,37 @@ fn ended_rights_stay_ended_and_rotated_administrators_stay_in_office() {
     }
 }
 
+#[test]
+fn devices_grants_and_links_go_on_before_and_after_the_level_rises() {
+    for &release in &RELEASES[3..] {
+        let mut archive = Archive::unpack(release);
+        archive.start();
+        let is_denied =
+            |person, line| archive.command(person, line).output().unwrap().status.code() == Some(6);
+        let check = || {
+            assert_eq!(archive.run("laptop", "cat keel://atoll/closed"), "hidden\n");
+            assert_eq!(archive.run("ada", "cat keel://atoll/open/file"), "shown\n");
+            assert!(is_denied("ada", "cat keel://atoll/closed --timeout 60"));
+            assert_eq!(archive.run("stranger", "cat keel://atoll/linked/file"), "at the link\n");
+            assert!(is_denied("stranger", "cat --version 1 keel://atoll/linked/file --timeout 60"));
+        };
+        check();
+        archive.finish_the_upgrade();
+        check();
+    }
+}
+
+// Known issue GS10.
+#[test]
+#[should_panic(expected = "she lists every project")]
+fn a_link_of_an_upgraded_cluster_lists_no_project() {
+    let mut archive = Archive::unpack(RELEASES[3]);
+    archive.start();
+    archive.finish_the_upgrade();
+    let listed = archive.run("stranger", "project ls");
+    assert!(!listed.contains("bench"), "she lists every project");
+}
+
 /// These need root and `/dev/fuse`.
 mod mounted {
     use super::*;
@@ -256,6 +296,19 @@ fn a_certificate_of_an_unknown_format_is_not_called_a_forgery() {
     }
 }
 
+/// Waits for both halves of the split project, and the catalog. Their certificates stay in the format that 0.3.0 reads.
+fn await_rules(archive: &Archive, ruleset: Ruleset) {
+    for line in ["certificate export keel://reef/notes new", "certificate export keel://reef/deleted new"] {
+        eventually("the rings follow those rules", || {
+            archive.run("vera", line);
+            let proof = SaveProof::from_text(archive.read("new").as_bytes()).unwrap();
+            [proof.answer, proof.project.answer].iter().all(|it| it.certificate.header.ruleset == ruleset)
+        });
+        assert!(archive.read("new").starts_with("keel certificate 4\n"));
+        archive.run("vera", "certificate check new");
+    }
+}
+
 fn check(mut archive: Archive) {
     archive.run("vera", "certificate check notes.certificate");
     archive.start();
@@ -272,17 +325,12 @@ fn check(mut archive: Archive) {
     assert_eq!(run("ada", "cat keel://reef/deleted"), "gone\n");
     run("vera", "cp keel://reef/notes keel://reef/z");
 
-    // Rule E5: both halves of the split project, and the catalog, go on to the newest rules by themselves.
-    for line in ["certificate export keel://reef/notes new", "certificate export keel://reef/deleted new"] {
-        eventually("the rings follow the newest rules", || {
-            run("vera", line);
-            let proof = SaveProof::from_text(&fs::read(folder.path().join("new")).unwrap()).unwrap();
-            [proof.answer, proof.project.answer]
-                .iter()
-                .all(|it| it.certificate.header.ruleset == Ruleset::NEWEST)
-        });
-        run("vera", "certificate check new");
-    }
+    // Rules E5 and E11: the rings go on to the first level by themselves, and from there by an order.
+    await_rules(&archive, Ruleset::FIRST_LEVEL);
+    archive.finish_the_upgrade();
+    await_rules(&archive, Ruleset::NEWEST);
+    assert_eq!(run("ada", "cat keel://reef/z"), "second\n");
+    assert_eq!(run("vera", "cat keel://trial/results"), "secret\n");
 
     // Rule W17: the members fetch the claims that the first rules did not keep, for both halves of a split.
     let runtime = tokio::runtime::Runtime::new().unwrap();

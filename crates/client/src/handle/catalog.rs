@@ -391,6 +391,13 @@ impl User {
         self.client.0.visitor.read_catalog_as(delegation);
     }
 
+    /// This key as a new user, who has seen nothing. It reads the catalog with the same right as this one.
+    pub fn without_floors(&self, key: SecretKey) -> User {
+        let user = self.client.user(key);
+        user.session.read_catalog_as(self.session.delegation_in(Some(ProjectId::CATALOG)));
+        user
+    }
+
     /// Names are looked up in the client's own session.
     pub(super) fn adopt_visitors_floors(&self) {
         self.client.0.visitor.floors().iter().for_each(|floor| self.session.raise(floor.clone()));

@@ -47,6 +47,7 @@ mod tree;
 mod turns;
 mod updates;
 mod upkeep;
+mod vouchers;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keel_proof::catalog::Project;
 use keel_proof::propagation::{News, Watermarks};
 use keel_proof::reconciliation::{Register, Registered};
-use keel_proof::{Answer, Found, Key, KeyRange, Op, ProjectId, Query, Refusal};
+use keel_proof::{Answer, Found, Key, KeyRange, Op, ProjectId, Query, Refusal, Ruleset};
 use tokio::time::{Instant, sleep};
 
 use super::{UPDATE_PATIENCE, User};
@@ -150,11 +150,14 @@ impl User {
     }
 
     /// As a member of the ring that holds this key, vouches for the change that follows the entry `after` in the
-    /// log of the key's project. Returns whether there is such a change.
-    pub async fn vouch_for_next_change(&self, key: &Key, after: u64) -> Result<bool, Error> {
+    /// log of the key's project. Returns whether there is such a change that the ring's rules know.
+    pub async fn vouch_for_next_change(&self, key: &Key, after: u64, rules: Ruleset) -> Result<bool, Error> {
         let (found, _) =
             self.read_log(key.project, Query::NextChange { project: key.project, after }).await?;
         let Found::NextChange(Some(change)) = found else { return Ok(false) };
+        if !change.is_known_under(rules) {
+            return Ok(false);
+        }
         match self.submit_once(&self.prepare(key.clone(), Op::Vouch { after, change })?).await?.saved() {
             // Enough other members were quicker.
             Ok(_) | Err(Error::Refused(Refusal::Outdated)) => Ok(true),

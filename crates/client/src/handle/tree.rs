@@ -43,6 +43,19 @@ impl Client {
             ring.is_none_or(|ring| cluster_view.committee(ring).ruleset >= Ruleset::V3)
         })
     }
+
+    /// The earliest rules among the rings that have paths with this prefix, as far as this client knows.
+    pub fn least_rules_below(&self, prefix: &Key) -> Result<Ruleset, Error> {
+        let mut least = Ruleset::NEWEST;
+        let mut next = Some(prefix.clone());
+        while let Some(key) = next {
+            let ring = self.ring_of(&key)?;
+            least =
+                least.min(self.driver().cluster_view(|cluster_view| cluster_view.committee(ring).ruleset));
+            next = self.next_ring(&key)?.filter(|next| next.path.starts_with(&prefix.path));
+        }
+        Ok(least)
+    }
 }
 
 impl User {

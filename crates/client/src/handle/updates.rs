@@ -146,6 +146,17 @@ impl User {
         &self,
         signed_update: &SignedUpdate,
     ) -> Result<Certified<Outcome>, Error> {
+        let outcome = self.submit_as_it_is(signed_update).await?;
+        if self.awaits_vouchers(signed_update.request(), &outcome) {
+            return Box::pin(self.outwait_vouchers(signed_update.request())).await;
+        }
+        Ok(outcome)
+    }
+
+    pub(super) async fn submit_as_it_is(
+        &self,
+        signed_update: &SignedUpdate,
+    ) -> Result<Certified<Outcome>, Error> {
         self.require_name_for(signed_update).await?;
         let key = &signed_update.request().key;
         if let (Some(Mode::Staging(_, sent)), Op::Stage(_)) =

@@ -258,7 +258,7 @@ fn a_version_that_was_restored_under_earlier_rules_keeps_its_place() {
     assert_eq!(ring.act("a", roll_back(3, 1)), ERASED);
     ring.beat(1);
     (0..2).for_each(|_| _ = ring.put("a", 1));
-    let raise = Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::NEWEST };
+    let raise = Op::RaiseRules { epoch: Epoch(0), ruleset: Ruleset::FIRST_LEVEL };
     assert_eq!(ring.run(IDENTITY, file(""), raise), DONE);
     for (limit, kept) in [(2, &[6, 5, 1][..]), (1, &[6, 5])] {
         ring.set(Setting::KeepVersions(Some(limit)));

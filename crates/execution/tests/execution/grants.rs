@@ -205,7 +205,8 @@ impl Ring {
     fn told(&self, who: u32, query: Query) -> Option<Found> {
         let state = &self.tip.state;
         assert_eq!(state.right(project().id, &public(who)), Ok(None));
-        let guest = state.guest(project().id, public(who)).unwrap()?;
+        let oldest_clients = self.rules.directory.founding.oldest_clients(self.rules.committee.ruleset);
+        let guest = state.guest(project().id, public(who)).unwrap()?.among_clients_of(oldest_clients);
         let (found, _) = state.prove(&self.tip.header.range, &guest.query_for(&query)).unwrap();
         guest.may_learn(state, self.time, &query, &found).unwrap().then_some(found)
     }
@@ -566,7 +567,8 @@ fn w29_a_link_cannot_tell_a_name_that_was_deleted_before_it() {
     let is_shown = |query: Query| {
         ring.tip.state.prove(&ring.tip.header.range, &query).unwrap().0 != Found::Version(None)
     };
-    let link = ring.tip.state.guest(project().id, public(GUEST)).unwrap().unwrap();
+    let link =
+        ring.tip.state.guest(project().id, public(GUEST)).unwrap().unwrap().among_clients_of(Ruleset::V4);
     let shown = ["f", "never", "later"].map(|path| is_shown(link.query_for(&Query::Latest(file(path)))));
     assert_eq!(shown, [false, false, true]);
     for (path, number) in [("f", 1), ("f", 2), ("f", 3), ("never", 1)] {
@@ -592,6 +594,52 @@ fn w28_whoever_may_add_gives_no_record_to_a_folder_of_others_files() {
     let exists = Outcome::Conflict { latest: VersionNumber(0), live: true };
     assert_eq!([mark(GUEST, "in/theirs/"), mark(GUEST, "in/"), mark(OTHER, "in/box/")], [exists; 3]);
     assert_eq!([mark(GUEST, "in/hers/"), mark(OTHER, "in/new/"), mark(OWNER, "in/theirs/")], [saved(1); 3]);
+}
+
+#[test]
+fn e5_under_ruleset_3_whoever_may_add_gives_any_folder_its_record() {
+    let mut ring = Ring::with_project_under(Ruleset::V3);
+    ring.give(GUEST, "in/", Right::Add, None);
+    assert_eq!(ring.deposit(OWNER, "in/theirs/m"), saved(1));
+    assert_eq!(ring.run(GUEST, file("in/theirs/"), save(Condition::Absent, b"")), saved(1));
+}
+
+/// Her file's first version and the name `out/g` were gone before the link, and a second link comes at level 4.
+fn upgraded_with_a_link() -> (Ring, Moment) {
+    let mut ring = Ring::with_project_under(Ruleset::V3);
+    assert_eq!(["out/f", "out/g"].map(|path| ring.deposit(OWNER, path)), [saved(1); 2]);
+    let before = ring.now();
+    assert_eq!(ring.run(OWNER, file("out/f"), save(Condition::Always, b"fit to show")), saved(2));
+    assert_eq!(ring.run(OWNER, file("out/g"), DELETE), saved(2));
+    ring.pass(MINUTE);
+    ring.link(GUEST, "out/", Right::Read, 0);
+    ring.raise_level();
+    ring.link(GUEST, "other/", Right::Read, 0);
+    (ring, before)
+}
+
+#[test]
+fn w29_a_link_of_level_3_shows_the_same_at_level_4() {
+    let (mut ring, before) = upgraded_with_a_link();
+    assert_eq!(ring.run(OWNER, file("out/f"), save(Condition::Always, b"later")), saved(3));
+    assert!(ring.serves(GUEST, "out/f", b"later") && ring.serves(GUEST, "out/f", b"fit to show"));
+    assert!(
+        !ring.serves(GUEST, "out/f", b"out/f")
+            && !ring.tells(GUEST, Query::Version(file("out/f"), VersionNumber(1)))
+    );
+    let (prefix, from) = (file("out/"), String::new());
+    let earlier = Query::ListAt { prefix, from, delimiter: None, deleted: false, limit: 9, moment: before };
+    assert!(!ring.tells(GUEST, earlier));
+    assert_eq!(ring.page(GUEST, "", 9, ring.now()), (vec![("out/f".into(), 3)], None));
+}
+
+// Known issue GS7a.
+#[test]
+#[should_panic(expected = "it is shown the delete")]
+fn w29_a_link_of_an_upgraded_cluster_cannot_tell_a_name_that_was_deleted_before_it() {
+    let (ring, _) = upgraded_with_a_link();
+    let told = ring.told(GUEST, Query::Latest(file("out/g")));
+    assert_eq!(told, Some(Found::Version(None)), "it is shown the delete");
 }
 
 /// GS8a.

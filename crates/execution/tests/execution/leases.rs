@@ -175,6 +175,23 @@ fn each_half_of_a_split_keeps_the_leases_that_bear_on_it() {
 }
 
 #[test]
+fn e5_a_projects_top_has_no_lease_under_ruleset_3_and_a_later_ring_checks_no_folders() {
+    let mut ring = Ring::with_project_under(Ruleset::V3);
+    let top = LeaseChange { path: String::new(), kind: Exclusive, holder: Holder(1), serial: 1, want: Take };
+    let entry = ring.entry(OWNER, file(""), Op::Lease(top.into()));
+    assert!(matches!(ring.rejection(entry), Invalid::Ruleset(_) | Invalid::Malformed(_)));
+
+    ring.run(OWNER, file("m/7"), save(Condition::Always, b""));
+    assert_eq!(ring.lease(1, Take, Exclusive, "m/"), DONE);
+    let [_, mut upper] = ring.halves_at("m/5");
+    let delete = Op::Delete { condition: Condition::Always };
+    let delete = delete.provided(vec![Guard::Leased("m/".into())]).by_holder(Holder(1));
+    assert_eq!(upper.run(OWNER, file("m/7"), delete.clone()), Outcome::Refused(Refusal::SpansRings));
+    upper.raise_level();
+    assert_eq!(upper.run(OWNER, file("m/7"), delete), saved(2));
+}
+
+#[test]
 fn a_folders_lease_guards_a_delete_in_each_of_its_rings_until_a_lock_passes_it() {
     for folder in ["m/", ""] {
         let mut ring = Ring::with_project();

@@ -159,7 +159,7 @@ fn a_delete_of_the_first_rules_is_no_file_in_a_folder() {
     for path in ["gone/1", "gone/2", "kept/2"] {
         ring.run(OWNER, file(path), DELETE);
     }
-    let raise = Op::RaiseRules { epoch: ring.rules.committee.epoch, ruleset: Ruleset::NEWEST };
+    let raise = Op::RaiseRules { epoch: ring.rules.committee.epoch, ruleset: Ruleset::FIRST_LEVEL };
     assert_eq!(ring.run(IDENTITY, file(""), raise), DONE);
     ring.rules.committee = ring.tip.successors[0].clone().into();
     assert_eq!([ring.save_in_tree("gone"), ring.save_in_tree("kept")], [None, Some("kept/".into())]);

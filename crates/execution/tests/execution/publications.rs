@@ -91,6 +91,17 @@ fn u3_a_change_that_is_staged_in_the_same_block_is_not_left_out() {
 }
 
 #[test]
+fn e5_under_ruleset_3_a_publication_that_is_asked_for_early_is_asked_for_again() {
+    let mut ring = Ring::with_a_release_under(Ruleset::V3);
+    let (id, mut draft) = (ring.stage_next_release(), ring.draft());
+    let outcomes =
+        [stage(id, Some(5)), publish(id, 4)].map(|op| draft.push(ring.entry(OWNER, file("d/c"), op)));
+    assert_eq!(outcomes, [Ok(DONE), Ok(OUTDATED)]);
+    ring.commit(draft);
+    assert_eq!(ring.run(OWNER, file("d/c"), publish(id, 4)), DONE);
+}
+
+#[test]
 fn u3_a_publication_that_is_asked_for_early_makes_every_change_or_none() {
     let mut ring = Ring::with_a_release();
     let (id, mut draft) = (ring.stage_next_release(), ring.draft());

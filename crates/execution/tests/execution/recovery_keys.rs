@@ -85,7 +85,7 @@ fn w25_each_ring_of_a_split_project_gets_the_new_owner() {
 fn w25_the_upgrade_lowers_earlier_recovery_keys_in_each_ring_and_no_owner() {
     const PROMOTED: u32 = 42;
     let (owner, recovery) = (1u8, 2u8);
-    let mut first = Ring::with_project_under(Ruleset::V2);
+    let mut first = Ring::with_project_under(Ruleset::V3);
     let mut entries = vec![(OWNER, owner), (RECOVERY_KEY, recovery), (PROMOTED, recovery)];
     // They take more than one block.
     entries.extend([(OWNER, owner); 200]);
@@ -104,8 +104,7 @@ fn w25_the_upgrade_lowers_earlier_recovery_keys_in_each_ring_and_no_owner() {
     let mut second = first.child_ring();
     let upgrade = |ring: &mut Ring| {
         ring.idle(1);
-        assert_eq!(ring.rekey(50), DONE);
-        std::sync::Arc::make_mut(&mut ring.rules.committee).ruleset = Ruleset::V3;
+        ring.raise_level();
         ring.idle(4);
     };
     let rights = |ring: &Ring| {
@@ -118,7 +117,8 @@ fn w25_the_upgrade_lowers_earlier_recovery_keys_in_each_ring_and_no_owner() {
     assert_eq!(rights(&first), lowered);
     assert_eq!(first.run(RECOVERY_KEY, file("a"), save(Condition::Always, b"a")), DENIED);
     let after = second.watermark().number;
-    assert_eq!(second.vouch(IDENTITY, after, &first.change_after(after).unwrap()), OUTDATED);
+    let lowering = first.change_after(after).unwrap();
+    assert_eq!([Ruleset::V3, Ruleset::V4].map(|rules| lowering.is_known_under(rules)), [false, true]);
     upgrade(&mut second);
     second.follow_log_of(&first);
     assert_eq!((rights(&second), second.watermark().differs), (lowered, false));

@@ -257,6 +257,14 @@ impl Ring {
         self.run(IDENTITY + 3, self.rules.committee.range.start.clone(), op)
     }
 
+    /// Begins an epoch at the next level, as the administrators' order would.
+    pub fn raise_level(&mut self) {
+        let level = self.rules.committee.ruleset.next();
+        assert_eq!(self.rekey(1000 + level.0), DONE);
+        self.rules.verifier = Verifier::default().at_level(level.max(Ruleset::NEWEST));
+        Arc::make_mut(&mut self.rules.committee).ruleset = level;
+    }
+
     pub fn fact(&self, record: &Record) -> Fact {
         let (_, proof) = self.tip.state.prove(&self.tip.header.range, &Query::Latest(record.key())).unwrap();
         let answer =

@@ -49,14 +49,33 @@ fn e5_only_a_member_raises_the_rules_and_only_to_later_ones_that_are_known() {
 }
 
 #[test]
-fn e5_a_ring_goes_on_to_the_newest_rules_from_any_earlier_ones() {
-    for earlier in (0..Ruleset::NEWEST.0).map(Ruleset) {
+fn e5_a_ring_goes_on_to_the_first_level_from_any_earlier_rules() {
+    for earlier in (0..Ruleset::FIRST_LEVEL.0).map(Ruleset) {
         let mut ring = Ring::with_project_under(earlier);
         assert_eq!(ring.put("a", 1), saved(1));
-        assert_eq!(ring.run(IDENTITY, file(""), raise(0, Ruleset::NEWEST)), DONE);
+        assert_eq!(ring.run(IDENTITY, file(""), raise(0, Ruleset::FIRST_LEVEL)), DONE);
         assert_eq!(ring.put("a", 2), saved(2));
-        assert_eq!((ring.tip.header.ruleset, ring.numbers("a")), (Ruleset::NEWEST, vec![2, 1]));
+        assert_eq!((ring.tip.header.ruleset, ring.numbers("a")), (Ruleset::FIRST_LEVEL, vec![2, 1]));
     }
+}
+
+/// The levels at which a catalog that was founded at level 3 proves a project's record from a copy.
+fn has_copies_at_each_level() -> [bool; 3] {
+    let mut catalog = Ring::catalog_under(Ruleset::V3);
+    [3, 4, 5].map(|level| {
+        if catalog.rules.committee.ruleset < Ruleset(level) {
+            catalog.raise_level();
+        }
+        catalog.idle(2);
+        catalog.tip.state.is_open_to_all(&Query::Latest(Record::Project(project()).key())).unwrap()
+    })
+}
+
+#[test]
+fn q13_the_catalog_proves_from_copies_only_once_it_serves_no_client_of_level_3() {
+    assert_eq!(has_copies_at_each_level(), [false, false, true]);
+    let founded_later = Ring::catalog_under(Ruleset::V4).tip.state;
+    assert_eq!(founded_later.is_open_to_all(&Query::Latest(Record::Project(project()).key())), Ok(true));
 }
 
 const NEXT: Ruleset = Ruleset::MADE_UP;

@@ -15,7 +15,7 @@ pub use keel_proof::lease;
 use keel_proof::lease::{Holder, LeaseChange, LeaseKind};
 pub use keel_proof::provided::Guard;
 use keel_proof::{Condition, Hash, Key, Metadata, Move, Op, Right, Version, VersionNumber};
-pub use keel_proof::{Refusal, RequestKey};
+pub use keel_proof::{Refusal, RequestKey, Ruleset};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
@@ -139,6 +139,11 @@ impl Exact {
     pub fn is_in_one_ring(&self, folder: &str) -> bool {
         let last = format!("{folder}{}", String::from(char::MAX).repeat(keel_proof::limits::PATH_BYTES / 4));
         self.share_a_ring(folder, &last)
+    }
+
+    /// The cluster's level, as far as this client knows.
+    pub fn level(&self) -> Ruleset {
+        self.project.keel.user.client().directory().level()
     }
 
     /// Differs for any other cluster, project or user, even if the project has the same name.

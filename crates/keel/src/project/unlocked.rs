@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use keel_client::{Error as Cause, Recency};
 use keel_proof::lease::{Holder, LeaseChange, LeaseKind, Rival, Want};
 use keel_proof::provided::Guard;
-use keel_proof::{Condition, Key, Op, Refusal, VersionNumber};
+use keel_proof::{Condition, Key, Op, Refusal, Ruleset, VersionNumber};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -63,7 +63,7 @@ impl Project {
         project
     }
 
-    /// Fails if a mount has locked anything in this folder. It is `None` where the user can have no lease.
+    /// Fails if a mount has locked anything in this folder. It is `None` where the user can have no lease, or below level 4.
     /// The ring then still refuses the move of each locked file.
     pub async fn lease_to_move(&self, folder: &str) -> Result<Option<FolderLease>> {
         let folder = folder_prefix(folder);
@@ -71,7 +71,7 @@ impl Project {
         if !folder.is_empty() {
             self.key(&folder)?;
         }
-        if !self.keel.user.client().checks_guards(&key) {
+        if self.keel.user.client().least_rules_below(&key)? < Ruleset::V4 {
             return Ok(None);
         }
         match self.change_folder_lease(&folder, Want::Take).await {

@@ -192,7 +192,9 @@ fn to_reads(message: &ToReads) -> Row {
         ToReads::Attested { ring, epoch, .. } => from(Member(*ring, *epoch), SMALL).answers(Attestation),
         ToReads::GetSyncInfo { .. } => from(Primary, SMALL).asks(SyncInfo).causes(A_CERTIFICATE),
         ToReads::Reserve(..) => from(Client, SMALL).causes(A_PAGE),
-        ToReads::Keep(..) | ToReads::GetKept(..) => from(Client, SMALL).causes(AN_OPERATION),
+        ToReads::Keep(..) | ToReads::GetKept(..) | ToReads::GetKeptAs(..) => {
+            from(Client, SMALL).causes(AN_OPERATION)
+        }
         ToReads::Carry { .. } => from(Client, SMALL).causes(A_SAVE),
         ToReads::Carried(..) => from(Primary, SMALL).answers(Carried),
         ToReads::Countersign { .. } => from(Server, LARGE).asks(Countersignature).causes(A_BATCH_SIGNATURE),

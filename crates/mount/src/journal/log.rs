@@ -12,6 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use keel::exact::Ruleset;
 use parking_lot::Mutex;
 
 use super::change::{Change, Event, Token};
@@ -20,16 +21,36 @@ use super::notice::Notice;
 use super::spool::{Run, Spool};
 
 const NAME: &str = "log";
-const HEADER: &[u8] = b"keel mount log 2\n";
-/// That format has the same frames, and no event that tells of an order.
-const FIRST_HEADER: &[u8] = b"keel mount log 1\n";
 const BEFORE_FORMAT: &str = "keel mount log ";
+
+/// All formats have the same frames. The first has no event that tells of an order, and the second no [`Event::KeepsMode`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Format(u32);
+
+impl Format {
+    const OLDEST: Self = Self(1);
+    const NEWEST: Self = Self(3);
+
+    /// Until the cluster's level rises, the release before must be able to take the log up (rule E11).
+    fn at(level: Ruleset) -> Self {
+        if level >= Ruleset::V4 { Self::NEWEST } else { Self(2) }
+    }
+
+    fn header(self) -> Vec<u8> {
+        format!("{BEFORE_FORMAT}{}\n", self.0).into_bytes()
+    }
+
+    fn has(self, event: &Event) -> bool {
+        self >= Self(3) || !matches!(event, Event::KeepsMode)
+    }
+}
 
 /// The log is rewritten once it has doubled and grown by this much.
 const SLACK_BYTES: u64 = if cfg!(test) { 8192 } else { 16 << 20 };
 
 pub struct Log {
     path: PathBuf,
+    format: Format,
     file: Arc<LogFile>,
     length: u64,
     rewritten_length: u64,
@@ -63,11 +84,11 @@ impl Recovered {
 }
 
 impl Log {
-    /// Starts the log anew, with these changes.
-    pub fn open(folder: &Path, recovered: &Recovered) -> io::Result<Self> {
+    /// Starts the log anew, with these changes, in the format of the cluster's level.
+    pub fn open(folder: &Path, recovered: &Recovered, level: Ruleset) -> io::Result<Self> {
         let changes =
             recovered.changes.iter().zip(&recovered.closes).map(|((token, it), closes)| (*token, it, closes));
-        Self::create(folder.join(NAME), changes)
+        Self::create(folder.join(NAME), Format::at(level), changes)
     }
 
     /// Reads the log of a mount that has stopped, and changes nothing.
@@ -108,7 +129,7 @@ impl Log {
 
     /// A frame that was written in part is overwritten by the next.
     pub fn append(&mut self, events: &[(Token, Event)]) -> io::Result<()> {
-        let frame = frame(events)?;
+        let frame = frame(self.format, events)?;
         self.file.file.write_all_at(&frame, self.length)?;
         self.length += frame.len() as u64;
         Ok(())
@@ -148,18 +169,20 @@ impl Log {
         changes: impl Iterator<Item = (Token, &'a Change, &'a Closes)>,
     ) -> io::Result<()> {
         self.rewritten_length = self.length;
-        Self::create(self.path.clone(), changes).map(|log| *self = log)
+        Self::create(self.path.clone(), self.format, changes).map(|log| *self = log)
     }
 
     fn create<'a>(
         path: PathBuf,
+        format: Format,
         changes: impl Iterator<Item = (Token, &'a Change, &'a Closes)>,
     ) -> io::Result<Self> {
-        let mut bytes = HEADER.to_vec();
+        let mut bytes = format.header();
         for (token, change, closes) in changes {
-            bytes.extend(frame(&Vec::from_iter(
-                closes.events(change).into_iter().map(|event| (token, event)),
-            ))?);
+            bytes.extend(frame(
+                format,
+                &Vec::from_iter(closes.events(change).into_iter().map(|event| (token, event))),
+            )?);
         }
         let draft = path.with_extension("new");
         let mut file = File::create(&draft)?;
@@ -169,12 +192,12 @@ impl Log {
         }
         fs::rename(draft, &path)?;
         let file = Arc::new(LogFile { file, synced: Mutex::new(Some(0)) });
-        Ok(Self { path, file, length: bytes.len() as u64, rewritten_length: bytes.len() as u64 })
+        Ok(Self { path, format, file, length: bytes.len() as u64, rewritten_length: bytes.len() as u64 })
     }
 }
 
-fn frame(events: &[(Token, Event)]) -> io::Result<Vec<u8>> {
-    let body = borsh::to_vec(events)?;
+fn frame(format: Format, events: &[(Token, Event)]) -> io::Result<Vec<u8>> {
+    let body = borsh::to_vec(&Vec::from_iter(events.iter().filter(|(_, event)| format.has(event))))?;
     borsh::to_vec(&(crc_fast::crc64_nvme(&body), body))
 }
 
@@ -186,12 +209,12 @@ fn read(folder: &Path) -> io::Result<BTreeMap<Token, Vec<Event>>> {
         bytes => bytes?,
     };
     let damaged = || io::Error::other(format!("{} is damaged", path.display()));
-    let later = |format| {
-        let why = "which this version of Keel cannot read (it writes format 2)";
-        io::Error::other(format!("{} is in format {format}, {why}", path.display()))
-    };
-    let frames = bytes.strip_prefix(HEADER).or(bytes.strip_prefix(FIRST_HEADER));
-    let mut rest = frames.ok_or_else(|| format_of(&bytes).map_or_else(damaged, later))?;
+    let format = format_of(&bytes).ok_or_else(damaged)?;
+    if !(Format::OLDEST..=Format::NEWEST).contains(&format) {
+        let why = format!("which this version of Keel cannot read (it writes format {})", Format::NEWEST.0);
+        return Err(io::Error::other(format!("{} is in format {}, {why}", path.display(), format.0)));
+    }
+    let mut rest = bytes.strip_prefix(&format.header()[..]).ok_or_else(damaged)?;
     while let Ok((check, body)) = <(u64, Vec<u8>) as borsh::BorshDeserialize>::deserialize(&mut rest)
         && !body.is_empty()
         && crc_fast::crc64_nvme(&body) == check
@@ -206,9 +229,9 @@ fn read(folder: &Path) -> io::Result<BTreeMap<Token, Vec<Event>>> {
     Ok(changes)
 }
 
-fn format_of(log: &[u8]) -> Option<u32> {
+fn format_of(log: &[u8]) -> Option<Format> {
     let line = log.split_inclusive(|byte| *byte == b'\n').next()?;
-    str::from_utf8(line).ok()?.strip_prefix(BEFORE_FORMAT)?.strip_suffix('\n')?.parse().ok()
+    str::from_utf8(line).ok()?.strip_prefix(BEFORE_FORMAT)?.strip_suffix('\n')?.parse().ok().map(Format)
 }
 
 pub(super) fn replay(events: &[Event]) -> Option<(Change, Closes)> {

@@ -257,6 +257,23 @@ fn a_power_cut_undoes_no_removal_that_was_synced() {
 }
 
 #[test]
+fn e11_a_journal_has_no_event_of_level_4_until_the_cluster_is_there() {
+    use keel::exact::Ruleset;
+
+    use crate::journal::{Event, Log, Token};
+    let written = |level| {
+        let folder = tempfile::tempdir().unwrap();
+        let mut log = Log::open(folder.path(), &Default::default(), level).unwrap();
+        log.append(&[(Token(1), Event::KeepsMode), (Token(1), Event::Ended)]).unwrap();
+        assert!(Log::peek(folder.path()).unwrap().is_empty());
+        fs::read(folder.path().join("log")).unwrap()
+    };
+    let [before, after] = [Ruleset::V3, Ruleset::V4].map(written);
+    assert!(before.starts_with(b"keel mount log 2\n") && after.starts_with(b"keel mount log 3\n"));
+    assert_eq!(after.len() - before.len(), borsh::to_vec(&(Token(1), Event::KeepsMode)).unwrap().len());
+}
+
+#[test]
 fn a_journal_of_a_later_format_is_not_called_damaged() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("log"), "keel mount log 12\nmore").unwrap();

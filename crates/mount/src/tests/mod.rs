@@ -97,6 +97,7 @@ impl Site {
             may_save_links: true,
             is_writable: true,
             holder,
+            level: keel::exact::Ruleset::NEWEST,
             tell,
         };
         let (volume, tasks) = Volume::start(fake.clone(), journal.path(), settings).await.unwrap();

@@ -75,6 +75,8 @@ pub struct Settings {
     pub is_writable: bool,
     /// `None` if the user may not write, and so can save no lease.
     pub holder: Option<Holder>,
+    /// The cluster's, when the mount began.
+    pub level: keel::exact::Ruleset,
     pub tell: Box<dyn Fn(Notice) + Send + Sync>,
 }
 
@@ -165,7 +167,7 @@ impl Volume {
         let spool = Spool::open(journal)?;
         let mut recovered = Log::recover(journal, &spool)?;
         recovered.stop_at_loss(|path| outcome::copy_of(path, &settings.top, fastrand::u32(..)));
-        let log = Log::open(journal, &recovered)?;
+        let log = Log::open(journal, &recovered, settings.level)?;
         let cut_short = recovered.cut_short.into_iter().map(|path| Notice::CutShort { path });
         cut_short.chain(recovered.given_up).for_each(|notice| (settings.tell)(notice));
         let pending = Pending::new(log, recovered.changes.into_iter().zip(recovered.closes), remote.now());

@@ -62,8 +62,12 @@ pub struct DirectoryFile {
 
 impl Document for DirectoryFile {
     const KIND: &'static str = "cluster";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
     const OLDEST_FORMAT: u32 = 3;
+
+    fn format(&self) -> u32 {
+        if self.founding.began_with_open_records() { 5 } else { 4 }
+    }
 }
 
 impl From<Founding> for DirectoryFile {
@@ -347,6 +351,11 @@ impl Directory {
     pub fn level(&self) -> Ruleset {
         let catalog = self.newest_committee(RingId::CATALOG).unwrap_or(&self.rings[&RingId::CATALOG]);
         catalog.ruleset.max(Ruleset::FIRST_LEVEL)
+    }
+
+    /// See [`Founding::oldest_clients`].
+    pub fn oldest_clients(&self) -> Ruleset {
+        self.founding.oldest_clients(self.level())
     }
 
     /// What each ring's [`Committee::appointment`] should be.

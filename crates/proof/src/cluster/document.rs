@@ -18,11 +18,16 @@ pub trait Document: BorshSerialize + BorshDeserialize {
     /// The oldest format that is read. The type must decode the bytes of every format from this one on.
     const OLDEST_FORMAT: u32 = Self::FORMAT;
 
+    /// The format with which this one is marked.
+    fn format(&self) -> u32 {
+        Self::FORMAT
+    }
+
     fn to_text(&self) -> String {
         let mut bytes = encode(self);
         bytes.extend_from_slice(&Hash::of_bytes(&bytes).0[..CHECKSUM_BYTES]);
         let lines: Vec<_> = bytes.chunks(LINE_BYTES).map(hex::encode).collect();
-        format!("keel {} {}\n{}\n", Self::KIND, Self::FORMAT, lines.join("\n"))
+        format!("keel {} {}\n{}\n", Self::KIND, self.format(), lines.join("\n"))
     }
 
     fn from_text(text: &[u8]) -> Result<Self, Unreadable> {

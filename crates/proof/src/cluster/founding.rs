@@ -75,6 +75,24 @@ impl BorshDeserialize for RingPlan {
 }
 
 impl Founding {
+    /// The level at which the cluster began.
+    pub fn first_level(&self) -> Ruleset {
+        let catalog = self.rings.iter().find(|plan| plan.ring == RingId::CATALOG);
+        catalog.map_or(Ruleset::FIRST_LEVEL, |plan| plan.ruleset.max(Ruleset::FIRST_LEVEL))
+    }
+
+    /// Whether the catalog proves its layout and its projects from copies (rule Q13). Level 3 cannot check such a proof, so a
+    /// document with one has a later mark.
+    pub fn began_with_open_records(&self) -> bool {
+        self.first_level() >= Ruleset::V4
+    }
+
+    /// Rule E11: the level of the oldest clients that the cluster serves at this level. It is the one before, if the cluster
+    /// has been at that. Whatever those clients could not verify waits until this has risen.
+    pub fn oldest_clients(&self, level: Ruleset) -> Ruleset {
+        Ruleset(level.0.saturating_sub(1)).max(self.first_level())
+    }
+
     pub fn cluster(&self) -> ClusterId {
         self.founding_summary().cluster()
     }

@@ -278,7 +278,7 @@ impl Verifier {
         lost: &Order,
         rotations: &[Order],
     ) -> Result<(), Invalid> {
-        if ring.ruleset < Ruleset::V3
+        if ring.ruleset < Ruleset::V4
             || ring.appointment != Some(lost.digest())
             || !Order::appoint_again(rotations, std::slice::from_ref(lost))
         {

@@ -79,8 +79,12 @@ pub fn blind(id: Hash, salt: Option<Hash>) -> Hash {
 
 impl Document for Citation {
     const KIND: &'static str = "citation";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
     const OLDEST_FORMAT: u32 = 1;
+
+    fn format(&self) -> u32 {
+        if self.founding.began_with_open_records() { 3 } else { 2 }
+    }
 }
 
 impl Verifier {

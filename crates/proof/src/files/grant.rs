@@ -37,12 +37,14 @@ pub struct Grant {
     /// The owner who gave it, and when. For a link that is the device which signed.
     pub by: PublicKey,
     pub at: Time,
-    pub start: Start,
+    /// `None` if the ring took it under ruleset 3. It is stored beside the grant, and is in no answer.
+    #[borsh(skip)]
+    pub start: Option<Start>,
     pub link: Option<Link>,
 }
 
 /// Where in its own history a ring took a grant. ⚠ Times would not do: they may fall back, and each ring has its own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Start {
     /// Of the block that took it.
     pub height: Height,
@@ -132,8 +134,15 @@ mod tests {
 
     fn to_read(folder: &str) -> Grant {
         let by = PublicKey([1; 32]);
-        let start = Start::default();
-        Grant { folder: folder.into(), right: Right::Read, until: None, by, at: Time(0), start, link: None }
+        Grant {
+            folder: folder.into(),
+            right: Right::Read,
+            until: None,
+            by,
+            at: Time(0),
+            start: None,
+            link: None,
+        }
     }
 
     #[test]

@@ -15,7 +15,8 @@ use crate::device::Device;
 use crate::group::Membership;
 use crate::removal::Removal;
 use crate::{
-    Blob, Epoch, Era, Hash, KeyRange, ProjectId, PublicKey, RingId, SignedRequest, Time, VersionNumber,
+    Blob, Epoch, Era, Hash, KeyRange, ProjectId, PublicKey, RingId, Ruleset, SignedRequest, Time,
+    VersionNumber,
 };
 
 /// An owner may change a split project this often in the long run (rule W9). A later ring needs a read and a request for
@@ -89,6 +90,11 @@ impl ProjectChange {
     /// In place of a request: these recovery keys of earlier rules lose an owner's right (rule W25).
     pub fn lowering(keys: &[PublicKey]) -> Blob {
         crate::encode(&(LOWERS, keys)).into()
+    }
+
+    /// Whether a ring under these rules can apply it. ⚠ One that cannot would pass over it for good, so its members wait.
+    pub fn is_known_under(&self, ruleset: Ruleset) -> bool {
+        ruleset >= Ruleset::V4 || self.lowered().is_none()
     }
 
     /// The keys in a [`Self::lowering`].

@@ -464,6 +464,7 @@ impl Op {
             | Self::VouchForLoss(..) => Ruleset::V2..=Ruleset::NEWEST,
             Self::After(_) | Self::Recover { .. } => Ruleset::V3..=Ruleset::NEWEST,
             Self::Bundled(_) => Ruleset::V3..=Ruleset::NEWEST,
+            Self::Lease(change) if change.path.is_empty() => Ruleset::V4..=Ruleset::NEWEST,
             Self::Provided(_) | Self::ClearName(_) | Self::Lease(_) => Ruleset::V3..=Ruleset::NEWEST,
             Self::ConfirmMembers { .. } | Self::ConfirmPlainProjects(_) => Ruleset::V3..=Ruleset::NEWEST,
             Self::AddDevice(_) | Self::EndDevice(_) | Self::EndPerson(_) | Self::Grant(_) => {

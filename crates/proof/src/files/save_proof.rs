@@ -118,8 +118,12 @@ pub(super) struct InProject {
 
 impl Document for SaveProof {
     const KIND: &'static str = "certificate";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
     const OLDEST_FORMAT: u32 = 2;
+
+    fn format(&self) -> u32 {
+        if self.founding.began_with_open_records() { 5 } else { 4 }
+    }
 }
 
 impl Verifier {

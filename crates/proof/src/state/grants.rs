@@ -1,11 +1,13 @@
 //! Each member's grants, and the queue in which they wait for their ends (rule W28).
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::reading::{Entries, is_full};
 use super::schema::{GRANT_ENDS, PAST_ALL, Part, section};
 use super::{Changes, confirmed, rights};
-use crate::grant::Grant;
+use crate::grant::{Grant, Start};
 use crate::limits::PAGE_ITEMS;
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::{Era, Found, ProjectId, PublicKey, Right, Time};
@@ -13,10 +15,35 @@ use crate::{Era, Found, ProjectId, PublicKey, Right, Time};
 type Lookup<T> = Result<T, MissingNode>;
 
 /// One member's grants in one project.
-#[derive(BorshSerialize, BorshDeserialize)]
 struct Held {
     grants: Vec<Grant>,
     end: GrantsEnd,
+}
+
+/// The grants' starts come last, and only if one of them has any. So these are ruleset 3's bytes for its own grants.
+impl BorshSerialize for Held {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.grants, self.end).serialize(writer)?;
+        let starts = Vec::from_iter(self.grants.iter().map(|grant| grant.start));
+        if starts.iter().any(Option::is_some) {
+            starts.serialize(writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for Held {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut grants, end) = <(Vec<Grant>, GrantsEnd)>::deserialize_reader(reader)?;
+        let mut rest = Vec::new();
+        if reader.read_to_end(&mut rest)? > 0 {
+            let starts = Vec::<Option<Start>>::deserialize(&mut &rest[..])?;
+            for (grant, start) in grants.iter_mut().zip(starts) {
+                grant.start = start;
+            }
+        }
+        Ok(Self { grants, end })
+    }
 }
 
 /// An entry of the queue. It is in the order of its first two fields, so all that a loss has voided come first.

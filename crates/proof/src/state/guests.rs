@@ -7,7 +7,7 @@ use crate::content::Content;
 use crate::grant::{Grant, OWN_FOR, Start, room_of};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::snapshot::At;
-use crate::{Found, Hash, Key, ProjectId, PublicKey, Query, Right, Time, Version};
+use crate::{Found, Hash, Key, ProjectId, PublicKey, Query, Right, Ruleset, Time, Version};
 
 type Lookup<T> = Result<T, MissingNode>;
 
@@ -18,12 +18,15 @@ pub const SEARCHED_VERSIONS: usize = 1000;
 pub struct Guest {
     key: PublicKey,
     grants: Vec<Grant>,
+    oldest_clients: Ruleset,
 }
 
 /// How much of a file's past is shown. More is less in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Since {
     Ever,
+    /// Since a link that was made under ruleset 3, which noted only its time.
+    OldLink(Time),
     Link(Start),
 }
 
@@ -32,6 +35,7 @@ impl Since {
     pub(super) fn has(self, version: &Version) -> bool {
         match self {
             Self::Ever => true,
+            Self::OldLink(time) => version.time >= time,
             Self::Link(start) => version.born > start.height,
         }
     }
@@ -44,7 +48,7 @@ impl Since {
     /// No node of the map with this serial number, or less, was written in that time.
     pub(super) fn serial(self) -> u64 {
         match self {
-            Self::Ever => 0,
+            Self::Ever | Self::OldLink(_) => 0,
             Self::Link(start) => start.serial,
         }
     }
@@ -59,11 +63,15 @@ impl State {
     /// `None` for a key that has no grant which it may use now.
     pub fn guest(&self, project: ProjectId, key: PublicKey) -> Lookup<Option<Guest>> {
         let grants = grants::usable_by(&mut self.0.reader(), project, &key)?;
-        Ok(if grants.is_empty() { None } else { Some(Guest { key, grants }) })
+        Ok(if grants.is_empty() { None } else { Some(Guest::new(key, grants)) })
     }
 }
 
 impl Guest {
+    fn new(key: PublicKey, grants: Vec<Grant>) -> Self {
+        Self { key, grants, oldest_clients: Ruleset::FIRST_LEVEL }
+    }
+
     /// Whether she may save some file.
     pub fn may_save(&self) -> bool {
         self.grants.iter().any(Grant::lets_save)
@@ -74,10 +82,19 @@ impl Guest {
         room_of(&self.grants)
     }
 
+    /// The same guest, in a cluster whose oldest clients are of this level.
+    pub fn among_clients_of(self, oldest_clients: Ruleset) -> Self {
+        Self { oldest_clients, ..self }
+    }
+
     /// The query that is run in place of hers.
     pub fn query_for(&self, asked: &Query) -> Query {
-        let is_link = self.grants.iter().any(|grant| grant.link.is_some());
-        asked.for_link(self.key).filter(|_| is_link).unwrap_or_else(|| asked.clone())
+        asked.for_link(self.key).filter(|_| self.is_named_in_lookups()).unwrap_or_else(|| asked.clone())
+    }
+
+    /// Rule W29. A client of level 3 takes only the result of the very query that it asked.
+    fn is_named_in_lookups(&self) -> bool {
+        self.oldest_clients >= Ruleset::V4 && self.grants.iter().any(|grant| grant.link.is_some())
     }
 
     /// Whether she may be told this result of [`Self::query_for`] her query, under a header with this time.
@@ -113,7 +130,12 @@ impl Guest {
                 let is_her_files = |grant: &Grant| prefix.path.strip_suffix('/') == Some(&grant.folder);
                 self.since_below(prefix).is_some() || is_nothing(found) && self.readable().any(is_her_files)
             }
-            Query::ListAt { prefix, deleted: false, .. } => self.since_below(prefix).is_some(),
+            Query::ListAt { prefix, deleted: false, moment, .. } => {
+                let mut grants = self.readable_below(prefix);
+                grants.any(|grant| {
+                    grant.link.is_none() || self.is_named_in_lookups() || grant.at <= moment.time
+                })
+            }
             Query::List { prefix, .. }
             | Query::ListAt { prefix, .. }
             | Query::ListEarlier { prefix, at: At::Time(_), .. }
@@ -183,7 +205,11 @@ impl Guest {
 
     /// As [`Self::since`], for all the paths that begin so.
     fn since_below(&self, prefix: &Key) -> Option<Since> {
-        self.readable().filter(|grant| grant.covers_all_of(&prefix.path)).map(shown_since).min()
+        self.readable_below(prefix).map(shown_since).min()
+    }
+
+    fn readable_below(&self, prefix: &Key) -> impl Iterator<Item = &Grant> {
+        self.readable().filter(|grant| grant.covers_all_of(&prefix.path))
     }
 }
 
@@ -205,13 +231,17 @@ pub(super) fn since_for_link(
     link: PublicKey,
     concerns: impl Fn(&Grant) -> bool,
 ) -> Lookup<Since> {
-    let guest = Guest { key: link, grants: grants::usable_by(map, project, &link)? };
+    let guest = Guest::new(link, grants::usable_by(map, project, &link)?);
     let since = guest.readable().filter(|grant| concerns(grant)).map(shown_since).min();
     Ok(since.unwrap_or(Since::Ever))
 }
 
 fn shown_since(grant: &Grant) -> Since {
-    if grant.link.is_some() { Since::Link(grant.start) } else { Since::Ever }
+    match (grant.link, grant.start) {
+        (None, _) => Since::Ever,
+        (Some(_), None) => Since::OldLink(grant.at),
+        (Some(_), Some(start)) => Since::Link(start),
+    }
 }
 
 /// Whether the result shows no live file.

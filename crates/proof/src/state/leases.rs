@@ -6,7 +6,7 @@ use super::{Changes, Note, long_values};
 use crate::lease::{Holder, Lease, LeaseKind};
 use crate::limits::PAGE_ITEMS;
 use crate::map::{Fetch, MissingNode, Reader};
-use crate::{Found, Key, ProjectId, PublicKey, encode};
+use crate::{Found, Key, ProjectId, PublicKey, Ruleset, encode};
 
 type Lookup<T> = Result<T, MissingNode>;
 
@@ -32,6 +32,12 @@ impl LeaseWalk {
         let mut past = prefix.clone();
         *past.last_mut().expect("the path has an end") += 1;
         Self { first: prefix.max(FIRST.into()), past }
+    }
+
+    /// All that there can be under these rules. Before ruleset 4 a project's top has none.
+    pub fn all_under(ruleset: Ruleset) -> Self {
+        let first = if ruleset >= Ruleset::V4 { FIRST } else { &[1] };
+        Self { first: first.into(), ..Self::below("") }
     }
 
     /// Those whose paths start with this.

@@ -1,4 +1,4 @@
-//! Rule Q13: from ruleset 3 the catalog keeps copies of the records that anyone may have proved.
+//! Rule Q13: once no client is older than level 4, the catalog keeps copies of the records that anyone may have proved.
 //!
 //! The layout is in every cluster's file, a project's record is in every certificate, and an owner shows its removal to the
 //! rings. Among the other records, their leaves would show people and projects. So the layout's copy has one section, and
@@ -60,7 +60,7 @@ impl State {
 }
 
 impl Changes {
-    /// Copies the records from before ruleset 3: the layout at once, and some projects at each call. It must come before
+    /// Copies the records from before there were copies: the layout at once, and some projects at each call. It must come before
     /// the block's entries.
     pub fn open_earlier_records(&mut self) -> Lookup<()> {
         let from = match self.map.get::<Option<String>>(&schema::open_layout(), UNCOPIED)? {

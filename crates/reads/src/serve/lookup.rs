@@ -90,7 +90,9 @@ pub fn look_up(
             let (_, answer) = prove(newest, *epoch, &floor.marks, &Query::IsSuspended(project, key))?;
             return Ok(LookedUp::Unconfirmed(answer));
         }
-        return Ok(look_up_for_guest(newest, project, read, chunk)?.unwrap_or(LookedUp::Denied(answer)));
+        return Ok(
+            look_up_for_guest(newest, directory, project, read, chunk)?.unwrap_or(LookedUp::Denied(answer))
+        );
     }
     // Anyone may ask for her own right, but its proof would show a guest those of others.
     if query.result_without_a_right(&key).is_some()
@@ -126,12 +128,14 @@ pub fn look_up(
 /// `None` unless one of her grants lets her learn the result. ⚠ She is never given the proof of a lookup among files.
 fn look_up_for_guest(
     snapshot: &Snapshot,
+    directory: &Directory,
     project: ProjectId,
     read: &Read,
     chunk: impl FnOnce(&ChunkId) -> Option<Blob>,
 ) -> Result<Option<LookedUp>, MissingNode> {
     let Snapshot { state, certificate, .. } = snapshot;
     let Some(guest) = state.guest(project, read.delegation.user)? else { return Ok(None) };
+    let guest = guest.among_clients_of(directory.oldest_clients());
     let query = guest.query_for(&read.query);
     let (found, proof) = state.prove(&certificate.header.range, &query)?;
     if !guest.may_learn(state, certificate.header.time, &read.query, &found)? {
@@ -159,9 +163,9 @@ fn look_up_own_right(snapshot: &Snapshot, project: ProjectId, read: &Read) -> Re
     Ok(LookedUp::ForGuest { unsigned, user: Some(user), bytes: Bytes::Unasked })
 }
 
-/// Rule Q13. Under earlier rules there are no links, and no proofs that are fit for a guest.
+/// Rule Q13. Clients of level 3 read the catalog under keys that they make up, so it has no guests while it serves those.
 pub fn is_guest_of(catalog: &Snapshot, directory: &Directory, key: &PublicKey) -> Result<bool, MissingNode> {
-    Ok(catalog.certificate.header.ruleset >= Ruleset::V3
+    Ok(directory.founding.oldest_clients(catalog.certificate.header.ruleset) >= Ruleset::V4
         && !catalog.state.may_read_catalog(directory, key)?)
 }
 

@@ -145,11 +145,12 @@ fn to_tree(pins: &mut Pins) {
             pages: Vec::new(),
         })),
         ToReads::Keep(TAG, Box::new(proven_order().order)),
-        ToReads::GetKept(TAG, TIME, delegation),
+        ToReads::GetKept(TAG, TIME),
         ToReads::Carry { reply_to: REPLY_TO, update: update() },
         ToReads::Carried(TAG, carried_vote()),
         ToReads::Countersign { ring, lookup },
         ToReads::Countersigned { ring, digest: HASH, signature: SIGNATURE },
+        ToReads::GetKeptAs(TAG, TIME, DELEGATION),
     ]);
     let right = Wanted::ForChunk(CHUNK, DELEGATION.user, place);
     pins.variants([

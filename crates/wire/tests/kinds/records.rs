@@ -329,7 +329,7 @@ fn snapshots(pins: &mut Pins) {
         ChoreKind::Unpin(None),
         ChoreKind::EndIdlePublications,
         ChoreKind::MoveOldDeletes(folder()),
-        ChoreKind::DropOldLeases(keel_proof::state::LeaseWalk::below("")),
+        ChoreKind::DropOldLeases(keel_proof::state::LeaseWalk::all_under(keel_proof::Ruleset::V3)),
         ChoreKind::LowerRecoveryKeys(keel_proof::state::KeyringWalk::from_the_end()),
     ]);
     pins.structure(Citation {

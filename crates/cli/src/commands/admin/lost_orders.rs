@@ -122,7 +122,7 @@ fn is_revoked(record: Option<&Record>) -> bool {
 
 /// The profile's own floors may be lost.
 fn without_floors(admin_ctx: &AdminCtx) -> Operator<Remote> {
-    Operator::remote(admin_ctx.user_ctx.user.client().user(admin_ctx.user_ctx.profile.key().clone()))
+    Operator::remote(admin_ctx.user_ctx.user.without_floors(admin_ctx.user_ctx.profile.key().clone()))
 }
 
 fn is_agreed(admin_ctx: &AdminCtx, lost: &[Amendment]) -> bool {

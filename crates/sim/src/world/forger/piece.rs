@@ -165,7 +165,8 @@ kinds! {
         Carried(tag, vote),
         ShowLayout(proof),
         Keep(tag, order),
-        GetKept(tag, since, delegation),
+        GetKept(tag, since),
+        GetKeptAs(tag, since, delegation),
     }
     ToMirror {
         Follow { held, mend, idle, wish },
