@@ -85,8 +85,10 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [AD4](AD4.md): `keel status` said that all was well while wrong clocks stopped every save
 - [AD5](AD5.md): a drained server that was put back in use never replaced a dead one
 - [AD6](AD6.md): the metrics said that rings saved while their recovery was unfinished
+- [AD8](AD8.md): after the seventh site had joined, a user's next project still survived only one fault
 - [AD9](AD9.md): `keel status` said that all was well while a secondary had never served anything
 - [AG1](AG1.md): after a recovery dropped a split, the catalog's members crashed over and over
+- [AG5](AG5.md): `project rm --erase-files` erased a colleague's later save of the same size
 - [B1](B1.md): over 64 MiB of prepared blocks with no certificate stopped a ring for good
 - [B2](B2.md): a recovery from a handover dropped what the next epoch had saved
 - [B3](B3.md): a ring that was lost just at a handover was never recovered, though the leaver had it all
@@ -963,6 +965,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PC14](PC14.md): after many changes of administrators, `rotate` failed half way and no server could be replaced
 - [PC15](PC15.md): three deletes of a watch waited for each other
 - [PC17](PC17.md): `device rm NAME` could not be run again
+- [PR4](PR4.md): a split folder's zip lacked a file that was moved during the download
+- [PR7](PR7.md): a range past the end of a file was answered with the whole file
+- [PR8](PR8.md): files from the site's zip had times that were wrong by the user's time zone
 - [PU1](PU1.md): another mount saw a job's marker before the output that was closed first
 - [PU1a](PU1a.md): after a power cut, a mount saved a marker whose output was lost
 - [PU2](PU2.md): after `gzip` in a mount, Keel deleted the source before it had the result
@@ -1056,6 +1061,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [WB5](WB5.md): the site replaced a colleague's new version after a question that did not name her
 - [WB6](WB6.md): Delete this folder deleted a version that was saved after the folder was shown
 - [WB7](WB7.md): Share lowered a right with no question
+- [WB10](WB10.md): a stale page's move hid a colleague's save
 - [WN1](WN1.md): an editor's save replaced a version that the mount had never opened
 - [WN1a](WN1a.md): an editor that had only written a file replaced a colleague's later version
 - [WN2](WN2.md): the next sync made the deletes that a watch had held back
@@ -1090,6 +1096,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
 - [XT1](XT1.md): `sync` left DuckDB's second log beside a newer database
 - [XT2](XT2.md): a watch saved half of an open SQLite transaction without its journal
+- [XT3](XT3.md): the site's zip was malformed if a file had over 64 KiB
 - [XT4](XT4.md): `sync` and `cp -r` saved half of a transaction that began during their listing
 - [ZZ1](ZZ1.md): a passed holder's DuckDB log was saved beside a newer database
 - [ZZ2](ZZ2.md): a passed holder's mapped page took the next holder's file

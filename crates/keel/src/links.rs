@@ -43,6 +43,11 @@ impl Links {
         Self { read: Some(self.key(path)), ..self }
     }
 
+    /// For a caller who follows links in the pages of this listing.
+    pub fn at_moments_of(self, lister: &Lister<'_>) -> Self {
+        Self { moments: Vec::from_iter(lister.fixed.iter().chain(&lister.chosen).cloned()).into(), ..self }
+    }
+
     /// Takes on the moment of the page that a listing has just read.
     pub fn note(&mut self, lister: &Lister<'_>) {
         let Some(page) = &lister.evidence else { return };

@@ -38,6 +38,11 @@ pub struct Window {
 }
 
 impl Pages {
+    /// Call it first if you work between pages. The rings' moments are then close together, however long that takes.
+    pub async fn fix_every_moment(&mut self) -> Result<()> {
+        Ok(self.keel.remembering(Box::pin(self.lister.fix_every_moment())).await?)
+    }
+
     /// The next items, which may be none, or `None` at the end. There are some thousands at most.
     pub async fn next(&mut self) -> Result<Option<Vec<Listed>>> {
         self.next_of(Lister::PART_ITEMS).await

@@ -22,7 +22,7 @@ mod restoring;
 
 use keel_proof::Hash;
 
-use crate::{Error, Project, Result};
+use crate::{Error, Project, Result, Shown};
 use moving::Moving;
 pub use moving::{Existing, Source};
 pub use needs::{Consent, Intent, Loss, Need};
@@ -100,6 +100,12 @@ impl Plan {
             Work::Restore(restoring) => restoring.seen(),
         };
         Hash::of("keel/plan/1", &seen)
+    }
+
+    /// For a move by a user who has only looked at the source. It fails if a file [was saved](Error::changed) after she
+    /// looked: under its new name that version would seem to be hers.
+    pub fn require_moved_as_shown(&self, shown: &Shown) -> Result<()> {
+        if let Work::Move(moving) = &self.work { moving.require_as_shown(shown) } else { Ok(()) }
     }
 
     /// How many requests move files within a ring. Readers see each of them whole or not at all.

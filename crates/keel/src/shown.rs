@@ -20,6 +20,11 @@ pub(crate) struct Part {
 }
 
 impl Shown {
+    /// For a user who has been shown this version of one file as its latest.
+    pub fn of_file(version: &Version) -> Self {
+        Self(vec![Part { from: String::new(), time: version.time, height: version.born }])
+    }
+
     /// Whether this version of a path in the folder was made later, so that the user cannot have known of it.
     pub fn is_before(&self, path: &str, version: &Version) -> bool {
         let part = self.0.iter().rfind(|part| *part.from <= *path);

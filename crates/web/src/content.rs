@@ -1,6 +1,6 @@
 //! Downloads: a file, its certificate, and the evidence against a liar.
 
-use std::ops::{Bound, Range};
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -8,6 +8,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfRange};
+use http_range::{HttpRange, HttpRangeParseError};
 use keel::{Project, Version};
 use keel_proof::Document;
 use serde::Deserialize;
@@ -25,6 +26,13 @@ const OPAQUE: &str = "application/octet-stream";
 pub struct Accused {
     ring: String,
     server: String,
+}
+
+/// What a request's `Range` asks for.
+enum Wanted {
+    Whole,
+    Part(Range<u64>),
+    PastTheEnd,
 }
 
 /// A response that the browser saves as a file, or draws in an `<img>`. In neither case does a script in an SVG
@@ -48,7 +56,15 @@ pub async fn send(project: &Project, path: &str, version: Version, request: &Hea
     let file = project.open_followed(path, version).await?;
     let content = file.entry().version.as_ref().and_then(|it| it.content).expect("a delete cannot be opened");
     let tag: ETag = format!("\"{}\"", content.root).parse().expect("a quoted hash is an entity tag");
-    let part = wanted_range(request, &tag, content.size);
+    let part = match wanted(request, &tag, content.size) {
+        Wanted::Whole => None,
+        Wanted::Part(part) => Some(part),
+        Wanted::PastTheEnd => {
+            let mut response = StatusCode::RANGE_NOT_SATISFIABLE.into_response();
+            response.headers_mut().typed_insert(ContentRange::unsatisfied_bytes(content.size));
+            return Ok(response);
+        }
+    };
     let range = part.clone().unwrap_or(0..content.size);
 
     // If the download fails, the body ends in an error, and the browser sees a broken transfer.
@@ -65,18 +81,20 @@ pub async fn send(project: &Project, path: &str, version: Version, request: &Hea
     Ok(response)
 }
 
-/// The range that the request asks for. `None` means the whole file, which HTTP allows in answer to any such
-/// request.
-fn wanted_range(request: &HeaderMap, tag: &ETag, size: u64) -> Option<Range<u64>> {
+/// RFC 9110, section 14.2. A header that is malformed is ignored, and of several ranges the first that can be met is sent.
+fn wanted(request: &HeaderMap, tag: &ETag, size: u64) -> Wanted {
+    let Some(ranges) = request.get(header::RANGE) else { return Wanted::Whole };
     if request.typed_get::<IfRange>().is_some_and(|condition| condition.is_modified(Some(tag), None)) {
-        return None;
+        return Wanted::Whole;
     }
-    let range = match request.typed_get::<headers::Range>()?.satisfiable_ranges(size).next()? {
-        (Bound::Included(first), Bound::Included(last)) => first..last.saturating_add(1).min(size),
-        (Bound::Included(first), Bound::Unbounded) => first..size,
-        _ => return None,
-    };
-    (!range.is_empty()).then_some(range)
+    match HttpRange::parse_bytes(ranges.as_bytes(), size) {
+        Ok(ranges) => match ranges.iter().find(|range| range.length > 0) {
+            Some(range) => Wanted::Part(range.start..range.start + range.length),
+            None => Wanted::Whole,
+        },
+        Err(HttpRangeParseError::NoOverlap) => Wanted::PastTheEnd,
+        Err(HttpRangeParseError::InvalidRange) => Wanted::Whole,
+    }
 }
 
 /// Serves the same file as `keel certificate export` writes.

@@ -3,7 +3,7 @@
 use axum::Form;
 use axum::extract::Query;
 use axum::http::StatusCode;
-use axum::response::{Redirect, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use keel::plan::{Consent, Existing, Plan, Removal, Restore, Source};
 use keel::raw::is_plain_path;
 use keel::{ErrorKind, Scan, Shown};
@@ -12,7 +12,7 @@ use serde::Deserialize;
 use crate::account::Target;
 use crate::bounds::LongJob;
 use crate::failure::{Failure, Result};
-use crate::pages::{folder_of, name_of};
+use crate::pages::{self, folder_of, name_of};
 use crate::zip;
 
 /// The most files and folders that the site changes in one go.
@@ -35,7 +35,7 @@ pub struct Agreed {
     contents: String,
 }
 
-/// The folder's page from which a request comes.
+/// The page of a folder or a file from which a request comes.
 #[derive(Deserialize)]
 pub struct Page {
     shown: Option<String>,
@@ -121,7 +121,11 @@ pub async fn restore(target: Target, Query(agreed): Query<Agreed>) -> Result<Red
 }
 
 /// Renames or moves a file or a folder within its project. It replaces nothing.
-pub async fn rename(target: Target, Form(form): Form<Destination>) -> Result<Redirect> {
+pub async fn rename(
+    target: Target,
+    Query(page): Query<Page>,
+    Form(form): Form<Destination>,
+) -> Result<Response> {
     require_below_the_top(&target)?;
     let from = target.path();
     let is_folder = from.ends_with('/');
@@ -135,9 +139,14 @@ pub async fn rename(target: Target, Form(form): Form<Destination>) -> Result<Red
             false => (Source::File(from), LongJob::default()),
         };
         let plan = target.project.plan_move(source, &target.project, &to, Existing::Refuse).await?;
+        if let Some(shown) = page.shown()?
+            && let Err(error) = plan.require_moved_as_shown(&shown)
+        {
+            return pages::has_changed(&target, error, "moved").await;
+        }
         Planned { plan, _turn }.run(Consent::Withheld, "moved").await?;
     }
-    Ok(Redirect::to(&if is_folder { target.links().folder(&to) } else { target.links().file(&to) }))
+    Ok(Redirect::to(&target.links().page_of(&to)).into_response())
 }
 
 impl Destination {

@@ -2,6 +2,7 @@
 //!
 //! A file's path goes in the query, because a path in Keel may hold `..` or `//`, which a browser would resolve.
 
+use keel::Shown;
 use keel_proof::{ProjectId, RingId, ServerId, VersionNumber};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
@@ -116,6 +117,11 @@ impl ProjectLinks<'_> {
         self.to("/file", path)
     }
 
+    /// A folder's path ends in a slash.
+    pub fn page_of(self, path: &str) -> String {
+        if path.ends_with('/') { self.folder(path) } else { self.file(path) }
+    }
+
     pub fn version(self, path: &str, version: VersionNumber) -> String {
         with(&self.file(path), "version", version)
     }
@@ -140,8 +146,12 @@ impl ProjectLinks<'_> {
         self.to("/accept", "")
     }
 
-    pub fn rename(self, path: &str) -> String {
-        self.to_change("/move", path)
+    pub fn rename(self, path: &str, shown: Option<&Shown>) -> String {
+        let address = self.to_change("/move", path);
+        match shown {
+            Some(shown) => with(&address, "shown", shown),
+            None => address,
+        }
     }
 
     pub fn restore_folder(self, folder: &str) -> String {

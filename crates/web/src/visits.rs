@@ -232,7 +232,9 @@ impl Visitor<'_> {
         if wants_a_page {
             return Ok(self.page().folder(&window).into_response());
         }
-        let lines = stream::try_unfold((self.project.scan(&folder, Scan::Level), folder), next_lines);
+        let mut pages = self.project.scan(&folder, Scan::Level);
+        pages.fix_every_moment().await?;
+        let lines = stream::try_unfold((pages, folder), next_lines);
         Ok(([(header::CONTENT_TYPE, "text/plain; charset=utf-8")], Body::from_stream(lines)).into_response())
     }
 

@@ -1,25 +1,24 @@
 //! A folder as one download. The archive is written as it is sent, and is not compressed.
 
+mod writer;
+
 use std::io;
 
-use async_zip::tokio::write::ZipFileWriter;
-use async_zip::{Compression, ZipDateTime, ZipEntryBuilder};
 use axum::body::{Body, Bytes};
 use axum::http::StatusCode;
 use axum::response::Response;
-use chrono::DateTime;
-use futures_util::{AsyncWriteExt, StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use keel::raw::{is_named_like_a_lease, is_plain_path};
-use keel::{Attributes, ErrorKind, Kind, Project, Reader, Scan, Version, printable};
+use keel::{Attributes, ErrorKind, Kind, Pages, Project, Reader, Scan, Version, printable};
 use keel_http::Budget;
-use keel_proof::Listed;
-use tokio::io::DuplexStream;
+use keel_proof::{Listed, Time};
 use tokio_util::io::ReaderStream;
 
 use crate::bounds::Turns;
 use crate::content::attachment;
 use crate::failure::{Failure, Result};
 use crate::pages::name_of;
+use writer::{Entry, Writer};
 
 const MOST_FILES: usize = 100_000;
 
@@ -43,7 +42,7 @@ enum Content {
 }
 
 struct Archive {
-    project: Project,
+    zip: Writer,
     folder: String,
     /// The one folder at the archive's top.
     top: String,
@@ -55,6 +54,8 @@ pub async fn of_folder(project: Project, folder: String, turns: &Turns, budget: 
     let turn = turns.zip()?;
     let index_bytes = index_bytes(&project, &folder).await?;
     let share = budget.bodies.reserve(index_bytes + SMALL_AT_ONCE * SMALL_BYTES as usize).await;
+    let mut pages = project.scan(&folder, Scan::Below);
+    pages.fix_every_moment().await?;
     let name = if folder.is_empty() { project.name() } else { name_of(&folder) };
     let top = if is_portable(name) { name.to_owned() } else { "folder".into() };
     let file_name = format!("{top}.zip");
@@ -62,7 +63,7 @@ pub async fn of_folder(project: Project, folder: String, turns: &Turns, budget: 
     let (sink, source) = tokio::io::duplex(PIPE_BYTES);
     let writer = tokio::spawn(async move {
         let _held = (turn, share);
-        Archive { project, folder, top, left_out: String::new() }.write(sink).await
+        Archive { zip: Writer::new(sink), folder, top, left_out: String::new() }.write(&project, pages).await
     });
     // If the writer fails, the body ends in an error, and the browser sees a broken transfer.
     let end = stream::once(async { writer.await?.map(|()| Bytes::new()) });
@@ -103,10 +104,7 @@ fn is_portable(path: &str) -> bool {
 }
 
 impl Archive {
-    async fn write(mut self, sink: DuplexStream) -> io::Result<()> {
-        let mut zip = ZipFileWriter::with_tokio(sink);
-        let mut pages = self.project.scan(&self.folder, Scan::Below);
-        let project = self.project.clone();
+    async fn write(mut self, project: &Project, mut pages: Pages) -> io::Result<()> {
         let mut files = 0;
         while let Some(items) = pages.next_of(PAGE_NAMES).await.map_err(io::Error::other)? {
             files += items.len();
@@ -118,47 +116,39 @@ impl Archive {
                 if let Listed::File { path, version } = item
                     && !is_named_like_a_lease(&path)
                 {
-                    reads.push(read(&project, path, version));
+                    reads.push(read(project, &pages, path, version));
                 }
             }
             let mut reads = stream::iter(reads).buffered(SMALL_AT_ONCE);
             while let Some((path, version, content)) = reads.try_next().await.map_err(io::Error::other)? {
-                self.add(&mut zip, &path, &version, content).await?;
+                self.add(&path, &version, content).await?;
             }
         }
         if !self.left_out.is_empty() {
-            let note =
-                ZipEntryBuilder::new(format!("{} - left out.txt", self.top).into(), Compression::Stored);
-            zip.write_entry_whole(note.unix_permissions(0o100_644), self.left_out.as_bytes())
-                .await
-                .map_err(io::Error::other)?;
+            let name = format!("{} - left out.txt", self.top);
+            let note = Entry { name: &name, permissions: 0o644, seconds: seconds_of(keel_net::now()) };
+            let text = Bytes::from(self.left_out);
+            self.zip.add_file(note, text.len() as u64, stream::iter([Ok(text)])).await?;
         }
-        zip.close().await.map(drop).map_err(io::Error::other)
+        self.zip.finish().await
     }
 
-    async fn add(
-        &mut self,
-        zip: &mut ZipFileWriter<DuplexStream>,
-        path: &str,
-        version: &Version,
-        content: Content,
-    ) -> io::Result<()> {
+    async fn add(&mut self, path: &str, version: &Version, content: Content) -> io::Result<()> {
         let name = format!("{}/{}", self.top, &path[self.folder.len()..]);
         let content = if is_portable(&name) {
             content
         } else {
             Content::LeftOut("its name has a part that is empty, . or ..".into())
         };
-        let entry = entry_for(name, Attributes::of_version(path, version), version);
+        let entry = entry_for(&name, Attributes::of_version(path, version), version);
         match content {
-            Content::Whole(bytes) => zip.write_entry_whole(entry, &bytes).await.map_err(io::Error::other),
+            Content::Whole(_) if path.ends_with('/') => self.zip.add_folder(entry).await,
+            Content::Whole(bytes) => {
+                self.zip.add_file(entry, bytes.len() as u64, stream::iter([Ok(bytes)])).await
+            }
             Content::Large(file) => {
-                let mut writer = zip.write_entry_stream(entry).await.map_err(io::Error::other)?;
-                let mut blocks = Box::pin(file.stream(0..file.entry().size));
-                while let Some(block) = blocks.try_next().await.map_err(io::Error::other)? {
-                    writer.write_all(&block).await?;
-                }
-                writer.close().await.map_err(io::Error::other)
+                let size = file.entry().size;
+                self.zip.add_file(entry, size, file.stream(0..size)).await
             }
             Content::LeftOut(why) => {
                 self.left_out += &format!("{}: {}\n", printable(path), printable(&why));
@@ -169,9 +159,14 @@ impl Archive {
 }
 
 /// A symbolic link gives the file that it leads to.
-async fn read(project: &Project, path: String, version: Version) -> keel::Result<(String, Version, Content)> {
+async fn read(
+    project: &Project,
+    pages: &Pages,
+    path: String,
+    version: Version,
+) -> keel::Result<(String, Version, Content)> {
     let is_link = Attributes::of_version(&path, &version).kind == Kind::Link;
-    let content = match project.open_followed(&path, version.clone()).await {
+    let content = match project.open_listed(pages, &path, version.clone()).await {
         Err(error)
             if is_link
                 && matches!(error.kind(), ErrorKind::Invalid | ErrorKind::NotFound | ErrorKind::Denied) =>
@@ -188,16 +183,16 @@ async fn read(project: &Project, path: String, version: Version) -> keel::Result
     Ok((path, version, content))
 }
 
-fn entry_for(name: String, attributes: Attributes, version: &Version) -> ZipEntryBuilder {
-    let mode = match (attributes.kind, attributes.mode) {
-        (Kind::Folder, mode) => 0o040_700 | mode.unwrap_or(0o755) & 0o777,
-        (Kind::File, Some(mode)) => 0o100_000 | mode & 0o777,
-        _ => 0o100_644,
+fn entry_for<'a>(name: &'a str, attributes: Attributes, version: &Version) -> Entry<'a> {
+    let permissions = match (attributes.kind, attributes.mode) {
+        (Kind::Folder, mode) => 0o700 | mode.unwrap_or(0o755) & 0o777,
+        (Kind::File, Some(mode)) => mode & 0o777,
+        _ => 0o644,
     };
-    // The format has only the years from 1980 to 2107.
-    let seconds = attributes.modified.map_or((version.time.0 / 1_000_000) as i64, |time| time.seconds);
-    let time = DateTime::from_timestamp(seconds.clamp(315_532_800, 4_354_819_199), 0).unwrap_or_default();
-    ZipEntryBuilder::new(name.into(), Compression::Stored)
-        .unix_permissions(mode as u16)
-        .last_modification_date(ZipDateTime::from_chrono(&time))
+    let seconds = attributes.modified.map_or(seconds_of(version.time), |time| time.seconds);
+    Entry { name, permissions, seconds }
+}
+
+fn seconds_of(time: Time) -> i64 {
+    (time.0 / 1_000_000) as i64
 }

@@ -93,6 +93,27 @@ def test_a_folder_that_has_changed_since_it_was_shown_is_not_deleted(cluster, br
     assert listed(cluster, project) == []
 
 
+@pytest.mark.parametrize(("page", "kind"), [("?path=K/", "folder"), ("/file?path=K/paper.tex", "file")])
+def test_what_has_changed_since_it_was_shown_is_not_moved(cluster, browser, project, as_ada, page, kind):
+    """WB10."""
+
+    def rename():
+        browser.press("Rename or move")
+        browser.find("form.question #name").clear()
+        browser.find("form.question #name").send_keys("new", Keys.ENTER)
+
+    cluster.save(f"{project}/K/paper.tex", b"first")
+    visit(browser, project, page)
+    as_ada("K/paper.tex", b"hers")
+    rename()
+    browser.shows("K/paper.tex was saved by ada", "#failure")
+    assert listed(cluster, project) == ["K/paper.tex"]
+
+    browser.press(f"Look at the {kind}")
+    rename()
+    eventually("the move", lambda: listed(cluster, project) == ["new/paper.tex" if kind == "folder" else "K/new"])
+
+
 @pytest.mark.parametrize("who", ["ada", "me"])
 def test_a_right_is_lowered_only_after_a_question(cluster, browser, project, ada, who):
     """WB7."""

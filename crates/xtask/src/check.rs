@@ -18,11 +18,11 @@ use super::{features, lint, promises, python, python_package, spec, system, tool
 const NEXTEST: &str = "cargo-nextest@0.9.132";
 
 /// All that the steps need. They are installed first, since apt runs only once at a time.
-const PROGRAMS: [Program; 17] = {
+const PROGRAMS: [Program; 20] = {
     use system::*;
     [
-        BROWSER, BTRFS, CURL, CXX, FAKETIME, FUSE, IP, JQ, MKFS, NFT, NPM, NTFS, PGREP, SCRIPT, SHELLCHECK,
-        STRACE, XFS,
+        BROWSER, BSDTAR, BTRFS, BUSYBOX, CURL, CXX, FAKETIME, FUSE, IP, JQ, MKFS, NFT, NPM, NTFS, PGREP,
+        SCRIPT, SHELLCHECK, STRACE, UNZIP, XFS,
     ]
 };
 

@@ -126,7 +126,7 @@ fn perform(Arguments { built, task }: Arguments) -> anyhow::Result<()> {
         Task::Models => spec::check_models(),
         Task::S3 { arguments } => build().and_then(|()| python::test_s3(&arguments)),
         Task::Web { arguments } => {
-            system::require(&[system::BROWSER])?;
+            system::require(&[system::BROWSER, system::BSDTAR, system::BUSYBOX, system::UNZIP])?;
             build()?;
             python::test("web", &arguments)
         }

@@ -15,7 +15,9 @@ pub struct Program(pub &'static str, pub &'static str);
 
 pub const MAVEN: Program = Program("mvn", "maven");
 pub const BROWSER: Program = Program("chromedriver", "chromium chromium-driver");
+pub const BSDTAR: Program = Program("bsdtar", "libarchive-tools");
 pub const BTRFS: Program = Program("mkfs.btrfs", "btrfs-progs");
+pub const BUSYBOX: Program = Program("busybox", "busybox");
 pub const CURL: Program = Program("curl", "curl");
 pub const CXX: Program = Program("c++", "g++");
 pub const FAKETIME: Program = Program("faketime", "faketime");
@@ -33,6 +35,7 @@ pub const SHELLCHECK: Program = Program("shellcheck", "shellcheck");
 pub const SOCAT: Program = Program("socat", "socat");
 pub const SQLITE: Program = Program("sqlite3", "sqlite3");
 pub const STRACE: Program = Program("strace", "strace");
+pub const UNZIP: Program = Program("unzip", "unzip");
 pub const XFS: Program = Program("mkfs.xfs", "xfsprogs");
 
 /// Installs those that are not on the path.

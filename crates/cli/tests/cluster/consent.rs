@@ -13,6 +13,48 @@ fn told(shell: &Shell, line: &str) -> String {
     said
 }
 
+/// Runs a command at a terminal, and says yes to its question once the script `meanwhile` has run. Returns all that it said.
+fn agreed_after(shell: &Shell, line: &str, meanwhile: &str) -> String {
+    shell.script(&format!(
+        "rm -f said; {{ until grep -qs 'Go ahead' said; do sleep 0.1; done; ( {meanwhile} ) >&2; echo y; }} |
+         script -qefc '{KEEL} {line}' said > /dev/null || true"
+    ));
+    String::from_utf8(shell.read("said").unwrap()).unwrap()
+}
+
+/// AG5.
+#[test]
+fn a_project_is_erased_only_in_the_state_that_its_owner_was_asked_about() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel project create p; echo 1 | keel cp - keel://p/z; keel admin split --at p/m --yes");
+    let stays = |line: &str, meanwhile: &str| {
+        let said = agreed_after(&shell, line, meanwhile);
+        assert!(said.contains("so it stays"), "{meanwhile}: {said}");
+    };
+    stays("project rm --erase-files p", "echo 2 | keel cp - keel://p/z");
+    stays("project rm --erase-files p", "keel mv keel://p/z keel://p/y");
+    assert_eq!(shell.run("cat keel://p/y"), "2\n");
+    shell.run("rm keel://p/y");
+    stays("project rm --erase-history p", "echo 3 | keel cp - keel://p/a; keel rm keel://p/a");
+    assert_eq!(shell.run("cat --version 1 keel://p/a"), "3\n");
+    let said = agreed_after(&shell, "project rm --erase-history p", "echo 4 | keel cp - keel://demo/a");
+    assert!(said.contains("removed p"), "{said}");
+}
+
+#[test]
+fn a_copy_replaces_for_good_only_the_versions_that_it_asked_about() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project set demo --keep-versions 0 --yes; echo old | keel cp - keel://demo/d/a; mkdir d; echo mine > d/a",
+    );
+    agreed_after(&shell, "cp -r d keel://demo/d", "echo hers | keel cp - keel://demo/d/a");
+    assert_eq!(shell.run("cat keel://demo/d/a"), "hers\n");
+    agreed_after(&shell, "cp -r d keel://demo/d", "true");
+    assert_eq!(shell.run("cat keel://demo/d/a"), "mine\n");
+}
+
 #[test]
 fn tighter_limits_erase_nothing_without_a_yes() {
     let cluster = Cluster::start();

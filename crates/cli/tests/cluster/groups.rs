@@ -115,6 +115,36 @@ fn a_ring_that_had_no_quorum_when_it_was_founded_learns_the_memberships_from_the
     succeeds(&mut cluster.keel("ada", &["ls", "keel://new"]));
 }
 
+/// AD8.
+#[test]
+fn a_new_project_survives_as_many_faults_as_the_cluster_now_allows() {
+    let mut cluster = Installation::running();
+    for user in ["una", "vera"] {
+        succeeds(&mut cluster.order(&["invite", user]));
+        succeeds(&mut cluster.keel(user, &["login", &format!("{user}.invite")]));
+    }
+    let create =
+        |cluster: &Installation, name| succeeds(&mut cluster.keel("una", &["project", "create", name]));
+    assert!(create(&cluster, "old").contains("f = 1"));
+
+    let newcomers = ["e-1", "f-1", "g-1"];
+    cluster.sites.extend(["e", "f", "g"]);
+    newcomers.iter().for_each(|name| cluster.prepare(name, &[]));
+    eventually("the new servers' files are written", || {
+        cluster.order(&["add", "cluster.toml", "--timeout", "2"]).output().unwrap();
+        cluster.path("keel-servers/g-1/founding.keel").exists()
+    });
+    newcomers.iter().for_each(|name| cluster.install(name));
+    cluster.await_all_well();
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+
+    assert!(create(&cluster, "new").contains("f = 2"));
+    // To run it again is harmless.
+    assert!(create(&cluster, "old").contains("f = 1"));
+    let checked = cluster.keel("vera", &["doctor"]).output().unwrap().stdout;
+    assert!(String::from_utf8(checked).unwrap().contains("g-1"));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn administrators_see_the_size_of_a_project_that_they_cannot_read_and_cap_it() {
     let cluster = Cluster::start();

@@ -39,6 +39,14 @@ impl User {
         self.found_project(self.plan_project(name, home, faults, true).await?).await
     }
 
+    /// The number of faults that a project of this name gets, unless its creator names one. No command can raise it later,
+    /// so it comes from the layout as it is now. A name that has been claimed keeps its own, so a creation can be repeated.
+    pub async fn faults_by_default(&self, name: &str, home: SiteId) -> Result<u8, Error> {
+        let (claimed, directory) =
+            tokio::try_join!(self.client.look_up_project(name, Recency::Fresh), self.fresh_directory())?;
+        Ok(claimed.map_or_else(|| directory.usual_faults(home), |project| project.faults))
+    }
+
     async fn plan_project(
         &self,
         name: &str,

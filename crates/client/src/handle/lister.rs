@@ -29,7 +29,9 @@ pub struct Lister<'a> {
     /// The moment of the items that were returned last, and the range that is listed at that moment. Set it to go on
     /// with a listing that another `Lister` began.
     pub fixed: Option<(Moment, KeyRange)>,
-    /// The header of that moment, if this `Lister` fixed it.
+    /// The moments that [`Self::fix_every_moment`] has chosen.
+    pub chosen: Vec<(Moment, KeyRange)>,
+    /// The header of the `fixed` moment, if this `Lister` fixed it.
     pub shown: Option<Floor>,
     /// The provenance of the page that was read last.
     pub evidence: Option<Certified<()>>,
@@ -58,6 +60,7 @@ impl<'a> Lister<'a> {
             asked: recency,
             next,
             fixed: None,
+            chosen: Vec::new(),
             shown: None,
             evidence: None,
             restarts: 0,
@@ -67,6 +70,28 @@ impl<'a> Lister<'a> {
     /// The path at which the listing goes on, unless it has ended.
     pub fn rest(&self) -> Option<&str> {
         self.next.as_ref().map(|(from, _)| from.as_str())
+    }
+
+    /// For a caller that works between pages. If the listing spans several rings, this chooses the moment of each now.
+    /// Otherwise they would be as far apart as that work takes, and a file that moved to an earlier ring would be in none.
+    pub async fn fix_every_moment(&mut self) -> Result<(), Error> {
+        let mut chosen = Vec::new();
+        let mut next = self.rest().map(|from| self.key_of(from));
+        while let Some(key) = next {
+            let mut first = Self { next: Some((key.path, self.asked)), fixed: None, ..self.clone() };
+            first.next_of(1).await?;
+            // An earlier state is one moment already, and a ring that is passed over has none.
+            let Some((moment, range)) = first.fixed else { return Ok(()) };
+            let is_listed =
+                |key: &Key| key.project == self.prefix.project && key.path.starts_with(&self.prefix.path);
+            next = Some(range.end.clone()).filter(is_listed);
+            chosen.push((moment, range));
+        }
+        // A single ring's first page fixes its moment, and can start again if it is torn.
+        if chosen.len() > 1 {
+            self.chosen = chosen;
+        }
+        Ok(())
     }
 
     /// The next ring's items, which may be none, or `None` at the end. It is for a caller that keeps them all.
@@ -79,7 +104,8 @@ impl<'a> Lister<'a> {
     pub async fn next_of(&mut self, wanted: usize) -> Result<Option<Vec<Listed>>, Error> {
         let Some((start, _)) = self.next.clone() else { return self.require_project().await.map(|()| None) };
         if !self.goes_on_at_its_moment() {
-            self.fixed = None;
+            let key = self.key_of(&start);
+            self.fixed = self.chosen.iter().find(|(_, range)| range.contains(&key)).cloned();
         }
         // A ring's pages are held back until they are all that is needed, since a later one may be torn.
         let (mut held, may_restart) = (Vec::new(), self.fixed.is_none());

@@ -126,6 +126,11 @@ impl Keel {
         Ok(self.0.user.is_private_by_default(name).await?)
     }
 
+    /// How many faulty servers a project of this name survives unless its creator says otherwise, by the cluster as it is now.
+    pub async fn faults_by_default(&self, name: &str, home: SiteId) -> Result<u8> {
+        Ok(Box::pin(self.0.user.faults_by_default(name, home)).await?)
+    }
+
     /// Creates a project that the user owns, or goes on with a creation of hers that was cut short. If it would be private,
     /// it is [denied](crate::ErrorKind::Denied), since it would have no recovery key.
     pub async fn create_project(&self, name: &str, home: SiteId) -> Result<Project> {
@@ -139,7 +144,7 @@ impl Keel {
         } else if let Some(advice) = self.0.why_only_the_command_creates(name).await? {
             return Err(Error::from(Cause::Refused(Refusal::Denied)).saying(advice));
         }
-        let faults = self.directory().usual_faults(home);
+        let faults = self.faults_by_default(name, home).await?;
         let is_private = claimed.is_some_and(|project| project.id.is_private());
         Ok(self.found_project(NewProject { name, home, faults, is_private }).await?.0)
     }

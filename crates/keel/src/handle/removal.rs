@@ -1,8 +1,8 @@
 //! Removing a project, and bringing back one that an S3 tool has removed.
 
-use keel_client::{ClosedProject, Error as Cause, LeftBehind, Recency};
+use keel_client::{Class, ClosedProject, Error as Cause, Feed, LeftBehind, Recency};
 use keel_proof::removal::History;
-use keel_proof::{Ledger, ProjectId, Refusal, catalog};
+use keel_proof::{Key, Ledger, ProjectId, Refusal, Time, catalog};
 
 use super::Keel;
 use crate::error::About;
@@ -24,12 +24,19 @@ pub struct ProjectRemoval {
     keel: Keel,
     name: String,
     history: History,
-    /// The project, if it has been removed already and only keeps its history.
-    closed: Option<ProjectId>,
-    /// The project, if its live files are to be erased. It must still have just those that were counted.
-    counted: Option<ProjectId>,
+    seen: Seen,
     /// What the project holds, if that is files or old versions which would be erased.
     pub erases: Option<Ledger>,
+}
+
+/// The state that the user is asked about. A removal erases no other.
+enum Seen {
+    /// Nothing is to be erased, and the rings refuse the removal unless that is so.
+    Nothing,
+    /// A project in use. `cursor` is a feed's, from before `ledger` was read.
+    Live { project: ProjectId, cursor: String, ledger: Box<Ledger> },
+    /// A project that has been removed already, and only keeps its history.
+    Closed { project: ProjectId, removed: Time },
 }
 
 /// A project that is back.
@@ -63,8 +70,7 @@ impl Keel {
             keel: self.clone(),
             name: name.into(),
             history,
-            closed: None,
-            counted: None,
+            seen: Seen::Nothing,
             erases: None,
         };
         match &closed[..] {
@@ -72,7 +78,7 @@ impl Keel {
                 return Ok(Choice::NoneIsSure(closed));
             }
             [only] if history.is_erased() || only.ledger.old_versions == 0 => {
-                plan.closed = Some(only.project.id);
+                plan.seen = Seen::Closed { project: only.project.id, removed: only.removed };
                 plan.erases = Some(only.ledger);
             }
             [_] => return Err(has_history(name)),
@@ -80,15 +86,16 @@ impl Keel {
             [] if is_by_id => return Err(Error::not_found(format!("no removed project of yours is {name}"))),
             [] if history == History::EraseFiles => {
                 let project = live.ok_or_else(|| Cause::no_project(name))?;
-                plan.erases = Some(user.ledger(project.id, Recency::Fresh).await?.value);
-                plan.counted = Some(project.id);
+                plan.count(project.id).await?;
                 return Ok(Choice::Made(plan));
             }
             [] => {
-                // Whatever stands in the way of reading the ledger is reported by the removal.
                 if let Some(project) = live.filter(|_| history == History::Erase) {
-                    plan.erases =
-                        user.ledger(project.id, Recency::Fresh).await.ok().map(|ledger| ledger.value);
+                    match plan.count(project.id).await {
+                        // Its creation was cut short, or the removal is refused too.
+                        Err(error) if matches!(error.class(), Class::Denied | Class::NotFound) => {}
+                        counted => counted?,
+                    }
                 }
             }
         }
@@ -146,18 +153,33 @@ impl Keel {
 }
 
 impl ProjectRemoval {
+    async fn count(&mut self, project: ProjectId) -> std::result::Result<(), Cause> {
+        let user = &self.keel.0.user;
+        let cursor = Feed::from_now(user, Key::new(project, "")).await?.cursor();
+        let ledger = user.ledger(project, Recency::Fresh).await?.value;
+        self.erases = Some(ledger);
+        self.seen = Seen::Live { project, cursor, ledger: Box::new(ledger) };
+        Ok(())
+    }
+
     /// Whether the project is in use, and not one that has been removed and only keeps its history.
     pub fn is_of_a_live_project(&self) -> bool {
-        self.closed.is_none()
+        !matches!(self.seen, Seen::Closed { .. })
     }
 
     /// The project is either removed or left whole, even if this is cut short.
     pub async fn run(&self) -> Result<()> {
         let user = &self.keel.0.user;
         let remove = async {
-            let removed = match self.closed {
-                Some(project) => user.erase_closed(project).await,
-                None => user.remove_project_if(&self.name, self.history, self.require_as_counted()).await,
+            let removed = match self.seen {
+                Seen::Closed { project, removed } => {
+                    let closed = self.keel.closed_projects(&self.name).await?;
+                    if !closed.iter().any(|it| it.project.id == project && it.removed == removed) {
+                        return Err(Cause::Refused(Refusal::Cancelled).into());
+                    }
+                    user.erase_closed(project).await
+                }
+                _ => user.remove_project_if(&self.name, self.history, self.require_as_seen()).await,
             };
             match removed {
                 Err(Cause::Refused(Refusal::HasHistory)) => Err(has_history(&self.name)),
@@ -168,16 +190,22 @@ impl ProjectRemoval {
     }
 
     /// It runs while every ring is frozen.
-    async fn require_as_counted(&self) -> std::result::Result<(), Cause> {
-        let (Some(project), Some(counted)) = (self.counted, &self.erases) else { return Ok(()) };
+    async fn require_as_seen(&self) -> std::result::Result<(), Cause> {
+        let Seen::Live { project, cursor, ledger } = &self.seen else { return Ok(()) };
         let user = &self.keel.0.user;
-        let now = user.ledger(project, Recency::Fresh).await?.value;
-        let is_the_same = user.client().known_project(&self.name).is_some_and(|it| it.id == project);
-        if is_the_same && (now.files, now.live_bytes) == (counted.files, counted.live_bytes) {
-            Ok(())
-        } else {
-            Err(Cause::Refused(Refusal::Cancelled))
+        let changed = Err(Cause::Refused(Refusal::Cancelled));
+        if user.client().known_project(&self.name).is_none_or(|it| it.id != *project) {
+            return changed;
         }
+        let mut feed = Feed::resume(user, Key::new(*project, ""), cursor)?;
+        while let Some(page) = feed.next().await? {
+            if page.reset.is_some() || !page.versions.is_empty() {
+                return changed;
+            }
+        }
+        // The parts of unfinished uploads are in no feed.
+        let now = user.ledger(*project, Recency::Fresh).await?.value;
+        if now.live_bytes == ledger.live_bytes { Ok(()) } else { changed }
     }
 }
 

@@ -14,7 +14,7 @@ use crate::entry::folder_prefix;
 use crate::error::About;
 use crate::likeness::widens;
 use crate::live::Live;
-use crate::{Error, ErrorKind, Project, Result, Saved};
+use crate::{Error, ErrorKind, Project, Result, Saved, Shown};
 
 /// How many destinations are looked up together.
 const LOOKUPS_AT_ONCE: usize = 512;
@@ -148,6 +148,16 @@ impl Moving {
         let files = self.items().map(|item| &item.file).chain(&self.markers);
         let sources = files.map(|file| (&*file.path, file.version.number));
         sources.chain(self.items().map(|item| (&*item.to, item.replaces))).collect()
+    }
+
+    pub fn require_as_shown(&self, shown: &Shown) -> Result<()> {
+        let mut files = self.items().map(|item| &item.file).chain(&self.markers);
+        match files.find(|file| shown.is_before(&file.path, &file.version)) {
+            Some(file) => {
+                Err(Error::changed_since_shown(self.ends.source.address(&file.path), &file.version))
+            }
+            None => Ok(()),
+        }
     }
 
     pub async fn needs(&self) -> Result<Vec<Need>> {

@@ -4,7 +4,7 @@ use keel_client::Recency;
 use keel_proof::{Key, Version};
 
 use crate::links::Links;
-use crate::{Error, Project, Reader, Result};
+use crate::{Error, Pages, Project, Reader, Result};
 
 impl Project {
     /// The same project, for a reader of data. [`Self::open`] gives the file that a link leads to, and each link's
@@ -40,6 +40,16 @@ impl Project {
             return Err(Links::refuse_version(path).into());
         }
         self.open_behind(path).await
+    }
+
+    /// As [`Self::open_followed`], for a version that these pages have just given. A link is followed at their moments.
+    pub async fn open_listed(&self, pages: &Pages, path: &str, version: Version) -> Result<Reader> {
+        if !Links::is_link(path, &version) {
+            return self.open_found(path, version);
+        }
+        let links = self.links().at_moments_of(&pages.lister);
+        let file = self.keel.remembering(Box::pin(links.file_behind(path))).await?.entry;
+        self.open_found(&file.path, file.version.expect("a link leads to a file"))
     }
 
     pub(super) async fn open_behind(&self, link: &str) -> Result<Reader> {

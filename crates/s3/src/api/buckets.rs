@@ -171,7 +171,8 @@ async fn try_to_create(
         }
         super::mistyped::check(account, &name).await?;
     }
-    let directory = client.directory();
+    // Neither a project's home nor its number of faults can be changed.
+    let directory = user.fresh_directory().await?;
     let location = configuration.and_then(|configuration| configuration.location_constraint);
     let region = location.map(|location| region_of(location.as_str()));
     let site = directory.sites.values().find(|site| Some(region_of(&site.name)) == region);

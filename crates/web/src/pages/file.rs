@@ -73,7 +73,7 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
                         }
                         @if right == Some(Right::Own) && version.number == latest { (share_button(&target)) }
                         @if may_write && version.number == latest {
-                            a.button href=(links.rename(path)) { (icon(Icon::Move)) "Rename or move" }
+                            a.button href=(links.rename(path, Some(&keel::Shown::of_file(&version)))) { (icon(Icon::Move)) "Rename or move" }
                             form
                                 method="post"
                                 action=(links.delete(path, latest))

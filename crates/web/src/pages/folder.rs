@@ -170,7 +170,7 @@ fn folder_buttons(target: &Target, shown: Option<&Shown>) -> Markup {
     html! {
         a.button href=(target.links().zip(target.path())) { (icon(Icon::Download)) "Download as zip" }
         @if let Some(shown) = shown.filter(|_| !target.path().is_empty()) {
-            a.button href=(target.links().rename(target.path())) { (icon(Icon::Move)) "Rename or move" }
+            a.button href=(target.links().rename(target.path(), Some(shown))) { (icon(Icon::Move)) "Rename or move" }
             a.button href=(with(&target.links().delete_folder(target.path()), "shown", shown)) {
                 (icon(Icon::Bin))
                 "Delete this folder"

@@ -4,8 +4,8 @@ use axum::extract::Query;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
+use keel::Scan;
 use keel::plan::Step;
-use keel::{Scan, Version};
 use keel_admin::words::size;
 use keel_proof::Listed;
 use maud::{Markup, html};
@@ -26,10 +26,10 @@ pub async fn delete_folder(target: Target, Query(page): Query<Page>) -> Result<R
     require_below_the_top(&target)?;
     let (plan, retention) =
         tokio::try_join!(plan_delete(&target, page.shown()?).map(Ok), Retention::of(&target))?;
-    if let Some((path, version)) = plan.as_ref().err().and_then(keel::Error::changed) {
-        return Ok((StatusCode::CONFLICT, has_changed(&target, path, version).await).into_response());
-    }
-    let plan = plan?.plan;
+    let plan = match plan {
+        Ok(planned) => planned.plan,
+        Err(error) => return has_changed(&target, error, "deleted").await,
+    };
     let links = target.links();
     let path = target.path();
     let main = html! {
@@ -45,22 +45,24 @@ pub async fn delete_folder(target: Target, Query(page): Query<Page>) -> Result<R
     Ok(project_page(&target, Tab::Files, main).into_response())
 }
 
-async fn has_changed(target: &Target, path: &str, version: &Version) -> Markup {
+/// The page for an error that names a save which the user has not seen. Any other is passed on.
+pub async fn has_changed(target: &Target, error: keel::Error, done: &str) -> Result<Response> {
+    let Some((path, version)) = error.changed() else { return Err(error.into()) };
     let links = target.links();
-    let link = if path.ends_with('/') { links.folder(path) } else { links.file(path) };
+    let kind = if target.path().ends_with('/') { "folder" } else { "file" };
     let main = html! {
         div.card {
-            h2 { "This folder has changed since it was shown, so nothing was deleted" }
+            h2 { "This " (kind) " has changed since it was shown, so nothing was " (done) }
             p #failure.notice.warn role="alert" {
-                a href=(link) { (name(path)) }
+                a href=(links.page_of(path)) { (name(path)) }
                 " was "
                 (saved_by(target.keel(), version).await)
                 ". There may be other changes."
             }
-            div.tools { a.button href=(links.folder(target.path())) { "Look at the folder" } }
+            div.tools { a.button href=(links.page_of(target.path())) { "Look at the " (kind) } }
         }
     };
-    project_page(target, Tab::Files, main)
+    Ok((StatusCode::CONFLICT, project_page(target, Tab::Files, main)).into_response())
 }
 
 fn amount(steps: &[Step]) -> String {
@@ -92,7 +94,7 @@ pub async fn restore_folder(target: Target) -> Result<Markup> {
     Ok(project_page(&target, Tab::Deleted, main))
 }
 
-pub async fn rename(target: Target) -> Result<Markup> {
+pub async fn rename(target: Target, Query(page): Query<Page>) -> Result<Markup> {
     require_below_the_top(&target)?;
     let path = target.path();
     let mut folders = Vec::from_iter(
@@ -107,7 +109,7 @@ pub async fn rename(target: Target) -> Result<Markup> {
     folders.dedup();
     let links = target.links();
     let main = html! {
-        form.card.question method="post" action=(links.rename(path)) {
+        form.card.question method="post" action=(links.rename(path, page.shown()?.as_ref())) {
             h2 { "Rename or move " (name(name_of(path))) }
             label for="name" { "Name" }
             input #name name="name" value=(name_of(path)) required autofocus pattern=r"[^\/]+";
@@ -117,7 +119,7 @@ pub async fn rename(target: Target) -> Result<Markup> {
             p.faint { "A folder that does not exist is made. Nothing is replaced, and earlier versions stay under the old name." }
             div.tools {
                 button.primary { "Rename or move" }
-                a.button href=(if path.ends_with('/') { links.folder(path) } else { links.file(path) }) { "Cancel" }
+                a.button href=(links.page_of(path)) { "Cancel" }
             }
         }
     };

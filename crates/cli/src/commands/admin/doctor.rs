@@ -63,7 +63,12 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     }
     let (user, mut checks) = match &args.folder {
         Some(folder) => at_server(&Folder::new(folder))?,
-        None => (UserCtx::open(options)?.user.clone(), Vec::new()),
+        None => {
+            let user = UserCtx::open(options)?.user.clone();
+            // If no server answers, the checks below say so.
+            _ = user.client().refresh_layout().await;
+            (user, Vec::new())
+        }
     };
     let operator = Operator::remote(user);
     checks

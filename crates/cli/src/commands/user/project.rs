@@ -139,8 +139,11 @@ async fn create(user_ctx: &UserCtx, args: &Create) -> Result<()> {
         Some(name) => site_named(&*keel.directory_with_site(name).await?, name)?,
         None => keel.site(),
     };
+    let faults = match faults {
+        Some(faults) => *faults,
+        None => keel.faults_by_default(name, home).await?,
+    };
     let directory = keel.directory();
-    let faults = faults.unwrap_or(directory.usual_faults(home));
     let is_private = args.is_private(user_ctx).await?;
     let (project, record) = keel.found_project(NewProject { name, home, faults, is_private }).await?;
     let mut text =

@@ -151,7 +151,7 @@ async fn copy(
         if is_taken_for_new {
             copies.iter_mut().for_each(Copy::replace_nothing);
         } else {
-            match ask_before_replacing(user_ctx, args.consent, to, &copies).await {
+            match ask_before_replacing(user_ctx, args.consent, to, &mut copies).await {
                 // Whoever may only add can replace nothing but her own recent files, and the folders may be others'.
                 Err(error) if matches!(keel_cause(&error), Some(Error::Denied)) => {
                     let folders = copies.iter_mut().filter(|it| it.in_keel().is_some_and(Address::is_folder));
@@ -235,12 +235,13 @@ async fn seems_new(user_ctx: &UserCtx, folder: &Address) -> Result<bool> {
     Ok(found.is_err_and(|error| error.kind() == keel::ErrorKind::NotFound))
 }
 
-/// A file that has its new bytes already does not count, so a copy that was cut short can be run again.
+/// A file that has its new bytes already does not count, so a copy that was cut short can be run again. After a
+/// question, the copies replace only the versions that it was about.
 async fn ask_before_replacing(
     user_ctx: &UserCtx,
     consent: Consent,
     to: &Address,
-    copies: &[Copy],
+    copies: &mut [Copy],
 ) -> Result<()> {
     let project = user_ctx.project_to_save(to).await?;
     let mut files = BTreeMap::new();
@@ -249,7 +250,7 @@ async fn ask_before_replacing(
         files.extend(file.map(|file| (entry.path, file)));
     }
     let mut replaced = Vec::new();
-    for copy in copies {
+    for copy in &*copies {
         let Copy::Upload(source, to, _) = copy else { continue };
         let Some(old) = files.get(&to.address.path) else { continue };
         let new = match source {
@@ -260,6 +261,15 @@ async fn ask_before_replacing(
         };
         if new.shared_content(&Entry::Keel(old.clone()), &user_ctx.user).await?.is_none() {
             replaced.push(old);
+        }
+    }
+    if replaced.is_empty() {
+        return Ok(());
+    }
+    for copy in copies {
+        if let Some(to) = copy.in_keel().filter(|to| !to.is_folder()) {
+            let seen = files.get(&to.path).map_or(Condition::Absent, |old| Condition::Version(old.number));
+            copy.only_if(seen);
         }
     }
     consent.to_destroy(user_ctx, &replaced, format!("this replaces files in {to}"), Intent::Usual).await

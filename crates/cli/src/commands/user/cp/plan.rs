@@ -67,8 +67,12 @@ impl Copy {
     }
 
     pub fn replace_nothing(&mut self) {
+        self.only_if(Condition::Absent);
+    }
+
+    pub fn only_if(&mut self, seen: Condition) {
         if let Self::Upload(_, _, condition @ Condition::Always) = self {
-            *condition = Condition::Absent;
+            *condition = seen;
         }
     }
 
