@@ -77,6 +77,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OU2](OU2.md): an adder who may also read cannot sync a closed database
 - [OU3](OU3.md): a guest who has lost the right to write still replaces an owner's file
 - [PU5a](PU5a.md): an S3 tool's own pattern passes over a link to a folder
+- [PU13](PU13.md): tools stop in a mount for want of a hard link
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
 
 ## Fixed, no bug, or a limit
@@ -985,7 +986,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PU10](PU10.md): DuckDB could not write partitions to a new `keel://` folder
 - [PU11](PU11.md): two mounts that made one file with the same bytes got a conflict
 - [PU12](PU12.md): a label with an accent was garbled through S3, and broke boto3's copy
-- [PU13](PU13.md): tools stopped in a mount for want of a named pipe or a hard link
 - [PU14](PU14.md): an unexpanded `~` made a folder of that name
 - [PU15](PU15.md): a time with no offset was read as UTC
 - [PU16](PU16.md): abandoned S3 uploads filled a quota, and were shown as files
@@ -1033,6 +1033,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [SN10a](SN10a.md): a sweep dropped a restored version at once, if its own batch replaced the restoration
 - [SZ1](SZ1.md): a first sync takes gigabytes of memory
 - [SZ2](SZ2.md): a member that was away from a large, busy ring did not vote for minutes
+- [TL1](TL1.md): `git clone` within a mount always failed
+- [TL4](TL4.md): an archive that was unpacked in a mount left hard-linked files empty
 - [TO1](TO1.md): `recover --key FILE` left every ring serving nobody
 - [TR1](TR1.md): after a recovery and a rotation, only the retired administrators' invitations worked
 - [TR2](TR2.md): `project restore` brought back a stranger's project, and bound the name to it

@@ -354,16 +354,6 @@ impl Filesystem for Fuse {
         });
     }
 
-    fn link(&self, request: &Request, source: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let caller = Caller::of(request);
-        let name = or_reply!(reply, text(name));
-        self.run(|shared| async move {
-            or_reply!(reply, shared, parent, shared.require_writable(caller, parent.0).await);
-            let made = or_reply!(reply, shared, source, shared.volume.link(source.0, parent.0, &name).await);
-            shared.reply_entry(reply, Ok(made));
-        });
-    }
-
     fn mkdir(
         &self,
         request: &Request,

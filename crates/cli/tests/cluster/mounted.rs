@@ -51,13 +51,21 @@ fn a_mount_and_a_copy_agree_on_bytes_modes_times_links_and_folders() {
 }
 
 #[test]
-fn pipes_and_sockets_stay_in_their_mount_and_a_hard_link_is_a_copy() {
+fn a_hard_link_is_refused_so_git_copies_and_no_second_name_misses_a_write() {
     run(r#"
-        mkdir tree; head -c 3000000 /dev/urandom > tree/a; ln tree/a tree/b; echo x > tree/c; ln tree/c tree/d
+        start keel://demo m; : > m/first; exits 1 'not permitted' ln m/first m/second; test ! -e m/second
+        git init -q m/repo; git -C m/repo -c user.name=Ada -c user.email=ada@example.org commit -q --allow-empty -m first
+        git clone -q m/repo m/copy; git -C m/copy fsck --strict"#);
+}
+
+#[test]
+fn pipes_and_sockets_stay_in_their_mount() {
+    run(r#"
+        mkdir tree; head -c 3000000 /dev/urandom > tree/a; echo x > tree/c
         keel project create vault --private --no-recovery-key
         for at in keel://demo keel://vault; do
           keel mount -b $at m; mkdir m/saved; sync m; tar c -C tree . | tar x -C m/saved; tar c tree | tar x -C m
-          cp -al m/saved m/again; mkfifo m/saved/p; sync m; mv m/saved/p m/saved/pipe; mv m/saved m/moved
+          cp -a m/saved m/again; mkfifo m/saved/p; sync m; mv m/saved/p m/saved/pipe; mv m/saved m/moved
           python3 -c 'import socket; socket.socket(socket.AF_UNIX).bind("m/socket")'; chmod 600 m/socket; sync m
           echo through > m/moved/pipe & test $(cat m/moved/pipe) = through
           test "$(find m -type p,s | sort | xargs)" = 'm/moved/pipe m/socket'; rm m/socket; test ! -e m/socket

@@ -2,7 +2,6 @@
 
 mod conflicts;
 mod fake;
-mod hard_links;
 mod journal;
 mod links;
 mod locked_names;

@@ -33,7 +33,7 @@ use crate::{Error, Result};
 pub const ASK_EVERY: Duration = Duration::from_millis(100);
 /// The kernel tells of a file's last `close` only after that has returned. So a lock whose file may just have been
 /// closed is waited for this long.
-pub const CLOSE_TAKES: Duration = Duration::from_millis(250);
+const CLOSE_TAKES: Duration = Duration::from_millis(250);
 
 /// The bytes that SQLite locks in a database.
 const SQLITE_LOCKS: Range<u64> = 0x4000_0000..0x4000_0200;

@@ -9,7 +9,6 @@ mod early;
 mod files;
 mod folder_times;
 mod freeze;
-mod hard_links;
 mod kept_names;
 mod leases;
 mod links;

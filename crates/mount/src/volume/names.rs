@@ -30,8 +30,6 @@ pub enum New<'a> {
     Link {
         target: &'a [u8],
     },
-    /// An exclusive file that begins with the bytes and attributes of this one.
-    Copy(&'a Change),
     Endpoint {
         mode: u32,
         kind: Endpoint,
@@ -43,7 +41,6 @@ impl Volume {
         let _naming = self.naming.read().await;
         let (kind, mode) = match new {
             New::File { mode, .. } | New::Endpoint { mode, .. } => (Kind::File, mode),
-            New::Copy(_) => (Kind::File, 0),
             New::Folder { mode } => (Kind::Folder, mode),
             New::Link { .. } if self.settings.may_save_links => (Kind::Link, 0),
             New::Link { .. } => {
@@ -51,19 +48,9 @@ impl Volume {
             }
         };
         let (path, time) = (self.state.lock().new_path(parent, name, kind)?, wall_time());
-        let mut node = Node::new(path, Attributes::new(kind, mode, time), time, None);
-        let mut change = node.new_change();
-        if let New::Copy(source) = new {
-            node.attributes = source.attributes;
-            change = Change {
-                attributes: source.attributes,
-                contents: source.contents.clone(),
-                revision: source.revision,
-                ..change
-            };
-        }
+        let node = Node::new(path, Attributes::new(kind, mode, time), time, None);
         self.know(parent, name, self.usual_need()?).await?;
-        let mut events = vec![Event::Begun(change.clone())];
+        let mut events = vec![Event::Begun(node.new_change())];
         if let New::Link { target } = new {
             events.push(Event::Written { offset: 0, run: self.spool.lock().append(target)?, time });
         }
@@ -74,14 +61,14 @@ impl Volume {
                 // It has appeared since the caller looked. The kernel looks again, and opens it.
                 (Some(_), New::File { is_exclusive: false, .. }) => return Err(Errno::STALE.into()),
                 (Some(_), _) => return Err(Errno::EXIST.into()),
-                (None, New::File { is_exclusive: true, .. } | New::Copy(_)) if !is_held => {}
+                (None, New::File { is_exclusive: true, .. }) if !is_held => {}
                 (None, New::Endpoint { kind, .. }) => {
                     return state.add_new(parent, Node { endpoint: Some(kind), ..node });
                 }
                 (None, _) => return self.make_here(&mut state, parent, node, events),
             }
         }
-        let made = self.make_in_keel(parent, node, &change.contents).await?;
+        let made = self.make_in_keel(parent, node).await?;
         // The file may be a lock. It is made, so the call succeeds. If this fails, so do the reads that would be stale.
         _ = self.follow_last_holder().await;
         Ok(made)
@@ -113,8 +100,8 @@ impl Volume {
         Ok(stat)
     }
 
-    /// Saves a file, unless Keel has one of that name.
-    async fn make_in_keel(&self, parent: Inode, mut node: Node, contents: &Contents) -> Result<Stat> {
+    /// Saves an empty file, unless Keel has one of that name.
+    async fn make_in_keel(&self, parent: Inode, mut node: Node) -> Result<Stat> {
         let (path, attributes) = (node.path.clone(), node.attributes);
         let follows = self.state.lock().pending.order.last();
         let _frozen = self.flush_and_freeze(&[&path]).await?;
@@ -128,7 +115,7 @@ impl Volume {
                     path: &path,
                     replaces,
                     attributes,
-                    contents,
+                    contents: &Contents::default(),
                     uploaded: None,
                     label: None,
                     lease: None,

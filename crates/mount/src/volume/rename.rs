@@ -210,10 +210,7 @@ impl Volume {
         let is_locked =
             state.leased().any(|(_, name)| name == old_path || (is_folder && name.starts_with(old_path)));
         let breaks_order = is_folder && state.pending.last_before_folder(old_path, new_path).is_none();
-        // A change cannot take over bytes that are in Keel, as those of a hard link are.
-        let overwrites_with_saved_bytes =
-            target.is_some() && state.copy_of_change(*inode)?.contents.source().is_some();
-        if is_locked || breaks_order || overwrites_with_saved_bytes || !(is_held(from.0) && is_held(to.0)) {
+        if is_locked || breaks_order || !(is_held(from.0) && is_held(to.0)) {
             if target
                 .is_some_and(|it| state.tree.folder(it).is_ok_and(|(_, it)| it.children().next().is_some()))
             {
