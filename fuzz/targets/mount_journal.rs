@@ -37,7 +37,7 @@ fn seeds() -> [Vec<u8>; 2] {
 /// Writes a journal, and returns each state that the file had.
 fn write(folder: &Path, steps: Vec<Step>) -> io::Result<Vec<Vec<u8>>> {
     let (mut spool, time) = (Spool::open(folder)?, Timestamp { seconds: 0, nanos: 0 });
-    let mut log = Log::open(folder, &Log::recover(folder, &spool)?)?;
+    let mut log = Log::open(folder, &Log::recover(folder, &spool)?, keel_proof::Ruleset::NEWEST)?;
     let mut change = Change::new("file".into(), Attributes::bare(Kind::File), None);
     log.append(&[(TOKEN, Event::Begun(change.clone()))])?;
     let (mut file, mut states) = (Vec::new(), vec![Vec::new()]);
@@ -93,7 +93,7 @@ fn check((steps, to_log, to_bytes, about, notices): Input) -> io::Result<()> {
         Err(error) if !to_log.is_empty() && error.to_string().contains("is in format") => return Ok(()),
         recovered => recovered?,
     };
-    Log::open(folder, &recovered)?;
+    Log::open(folder, &recovered, keel_proof::Ruleset::NEWEST)?;
     let file = recovered.changes.first().map(|(_, change)| bytes_of(change)).transpose()?;
     assert!(file.iter().all(|file| states.contains(file)));
     let is_told = !to_bytes.is_empty() && recovered.cut_short == ["file"];
