@@ -1,6 +1,6 @@
 # OU1: a guest's file is a symbolic link in an owner's s3fs-fuse mount
 
-**State:** open. A model found it.
+**State:** fixed. A model found it.
 
 **What goes wrong.** A drop box's holder runs `printf ../secret/pay.csv | keel cp --metadata permissions=41471 - keel://demo/inbox/data.csv`. In the owner's s3fs-fuse mount that file is a link out of the box. Reading it gives `secret/pay.csv`, and writing it replaces `secret/pay.csv`.
 
@@ -24,6 +24,13 @@
 
 **Seen** in 2 of 2 runs of the script, and once by hand for each form. The control exits with 0.
 
-**Elsewhere,** not tried: s3fs's `goog-reserved-posix-mode`, rclone's `NAME.rclonelink` under `--links`, and setuid bits by the same labels.
+**The fix.** The gateway leaves out any of s3fs-fuse's three labels that could be read as a link's mode, unless Keel itself takes the file for a link. It reads them as `strtoll` would, in each base, and whatever the case of their names: a label `x-amz-meta-MODE` had passed the ring and been served in lower case.
 
-**A fix:** refuse a guest's `mode` that is not in a canonical form, and the fallback labels. Or have the gateway always send a canonical `mode`.
+| option | why not |
+|---|---|
+| The ring refuses such labels from a guest | It needs level 4, and leaves the files that are already there. |
+| Always serve a canonical `mode` | Every object would get metadata that nobody set. |
+
+**What is left.** rclone makes a link of any `NAME.rclonelink`, but only under its own `--links`. That was not tried.
+
+The test is `no_label_makes_a_symbolic_link_of_what_the_ring_takes_for_a_file`.

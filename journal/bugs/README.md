@@ -73,7 +73,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP38c](OP38c.md): Python is not told that its save has removed the last recovery key
 - [OP53a](OP53a.md): a ring that kept a lost `rotate` took no order under its repetition
 - [OP61](OP61.md): a `rotate` leaves a server that was added in an outage unable to start
-- [OU1](OU1.md): a guest's file is a symbolic link in an owner's s3fs-fuse mount
 - [OU2](OU2.md): an adder who may also read cannot sync a closed database
 - [OU3](OU3.md): a guest who has lost the right to write still replaces an owner's file
 - [PU5a](PU5a.md): an S3 tool's own pattern passes over a link to a folder
@@ -949,6 +948,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP58](OP58.md): a member that kept a lost `rotate` never votes again
 - [OP59](OP59.md): `recover` took working rings back to the history of a lost `rotate`
 - [OP60](OP60.md): after a restore at new addresses, `recover` fenced the rings and stalled
+- [OU1](OU1.md): a guest's file is a symbolic link in an owner's s3fs-fuse mount
 - [PB1](PB1.md): a folder's time did not move with a colleague's new file
 - [PB2](PB2.md): an S3 delete of one file removed the folder that a mount had made
 - [PB3](PB3.md): `sync --delete` took a missing bind mount for deleted files

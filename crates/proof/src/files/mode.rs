@@ -7,7 +7,7 @@ use crate::Metadata;
 pub const MODE: &str = "x-amz-meta-mode";
 
 pub const LINK_BITS: u32 = 0o120_000;
-const KIND_BITS: u32 = 0o170_000;
+pub const KIND_BITS: u32 = 0o170_000;
 
 /// The mode in these labels, if it can be read as one with these bits for its kind.
 pub fn mode_of_kind(metadata: &Metadata, kind_bits: u32) -> Option<u32> {

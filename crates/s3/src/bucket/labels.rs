@@ -9,6 +9,7 @@ use http::header::CONTENT_ENCODING;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use keel_client::ETAG_LABEL;
 use keel_proof::content::Content;
+use keel_proof::mode::{KIND_BITS, LINK_BITS, MODE, mode_of_kind};
 use keel_proof::{Hash, Metadata, PublicKey, VersionNumber};
 
 use crate::checksum::{Algorithm, Checksum};
@@ -24,7 +25,8 @@ const COPIED_OVER: &str = "s3.copied-over";
 /// The label of a part whose bytes another user chose, with that user's key if it is known.
 const ORIGIN: &str = "s3.origin";
 
-const MODE: &str = "x-amz-meta-mode";
+/// The labels in which s3fs-fuse looks for a file's mode.
+const MODES: [&str; 3] = [MODE, "x-amz-meta-permissions", "x-amz-meta-goog-reserved-posix-mode"];
 /// The labels in which tools keep a file's time and its MD5.
 const COMPARED: [&str; 3] = ["x-amz-meta-mtime", "x-amz-meta-md5chksum", "x-amz-meta-s3cmd-attrs"];
 
@@ -59,7 +61,12 @@ impl Labels {
     ///
     /// s3fs-fuse reads a mode in decimal unless it begins with 0, and rclone always in octal. So an octal mode that
     /// `keel` saved without that 0 gets it here. What an S3 tool saved is returned as it was.
-    pub fn of_version(metadata: Metadata) -> Self {
+    ///
+    /// ⚠ But a file is a symbolic link to a tool only if it is one to the ring, which lets no guest save any.
+    pub fn of_version(mut metadata: Metadata) -> Self {
+        if mode_of_kind(&metadata, LINK_BITS).is_none() {
+            metadata.retain(|name, value| !could_mark_a_link(name, value));
+        }
         let mut labels = Self(metadata);
         let is_bare = |mode: &&str| {
             let kind = u32::from_str_radix(mode, 8).map(|mode| mode >> 12);
@@ -248,9 +255,47 @@ fn describes(header: &str) -> bool {
     header.starts_with(USER_METADATA_PREFIX) || STANDARD_HEADERS.contains(&header)
 }
 
+/// Whether a tool could read this label as a symbolic link's mode. Headers' names have no case, and `strtoll` takes the digits
+/// that come first, in whichever base it is given.
+fn could_mark_a_link(name: &str, value: &[u8]) -> bool {
+    if !MODES.iter().any(|mode| name.eq_ignore_ascii_case(mode)) {
+        return false;
+    }
+    let text = String::from_utf8_lossy(value).trim().to_ascii_lowercase();
+    let digits = text.trim_start_matches(['+', '-']);
+    let is_link = |digits: &str, base: u32| {
+        let digits = digits.chars().map_while(|digit| digit.to_digit(base));
+        let number = digits.fold(0_u32, |number, digit| number.wrapping_mul(base).wrapping_add(digit));
+        let mode = if text.starts_with('-') { number.wrapping_neg() } else { number };
+        mode & KIND_BITS == LINK_BITS
+    };
+    is_link(digits, 8) || is_link(digits, 10) || digits.strip_prefix("0x").is_some_and(|hex| is_link(hex, 16))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// OU1.
+    #[test]
+    fn no_label_makes_a_symbolic_link_of_what_the_ring_takes_for_a_file() {
+        let is_served = |name: &str, text: &str| {
+            let metadata = Metadata::from([(name.into(), text.as_bytes().to_vec().into())]);
+            Labels::of_version(metadata).headers().next().is_some()
+        };
+        for text in ["107007", "0xA1FF", " 41471", "41471x", "-24065", "4295008767"] {
+            assert!(MODES.iter().all(|name| !is_served(name, text)), "{text}");
+        }
+        for name in [MODES[1], MODES[2], "x-amz-meta-MODE"] {
+            assert!(!is_served(name, "41471") && !is_served(name, "120777"), "{name}");
+        }
+        for text in ["0100644", "100755", "33188", "40755", "16877", "read-only", ""] {
+            assert!(MODES.iter().all(|name| is_served(name, text)), "{text}");
+        }
+        assert!(
+            is_served(MODE, "41471") && is_served(MODE, "0120777") && is_served("x-amz-meta-sample", "41471")
+        );
+    }
 
     #[test]
     fn a_mode_that_keel_saved_without_a_leading_zero_gets_one() {
