@@ -75,12 +75,15 @@ fn put(
 
 impl Execution {
     /// A plain save in the catalog is allowed only to create the record of a project that the enrolled author owns,
-    /// or to take a turn.
+    /// to take a turn, or to tie an account to its person.
     pub(crate) fn authorize_in_catalog(&self, request: &Request) -> Step {
         let Request { author, key, op, .. } = request;
         let person = self.person_behind(request)?;
         if *key == keel_proof::catalog::turn_key() {
             return self.authorize_turn(request);
+        }
+        if self.follows(Ruleset::V4) && key.path.starts_with(keel_proof::charter::TIES) {
+            return self.authorize_tie(request);
         }
         let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == project.id.knows_as(person, *author) && project.restored.is_none());
         let Op::Save { condition, content, metadata } = op else { return Err(Refusal::Denied.into()) };

@@ -1,7 +1,8 @@
 //! Rules W27 and W30: how the catalog adds and ends a person's devices. The other rings learn of both from its log.
 
 use keel_proof::catalog::{Record, User, device_key, devices_key, user_key};
-use keel_proof::charter::SignIn;
+use keel_proof::charter::{SignIn, Tie};
+use keel_proof::content::Content;
 use keel_proof::device::{
     Device, DeviceInvitation, Devices, INVITATION_LIFETIME, MOST_EVER, MOST_LIVE, is_site_live, person_acting,
 };
@@ -9,7 +10,7 @@ use keel_proof::group::{Group, Inviter, Membership};
 use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::propagation::News;
 use keel_proof::state::Note;
-use keel_proof::{ProjectId, PublicKey, Refusal, Request, RequestId};
+use keel_proof::{Condition, Op, ProjectId, PublicKey, Refusal, Request, RequestId};
 
 use crate::execution::{Execution, Step, require};
 
@@ -68,12 +69,14 @@ impl Execution {
 
     /// Refuses unless the site is a manager of its lab's group. For a new person, returns the records that put her in it.
     fn enrolment_by(&self, sign_in: &SignIn, person: PublicKey) -> Step<Vec<Record>> {
-        let SignIn { charter, name, .. } = sign_in;
+        let SignIn { charter, account, name } = sign_in;
         let group = self.managed_group(Inviter { group: charter.group_key(), manager: charter.site })?;
         if !self.is_new_key(&person)? {
             require(self.is_enrolled(&person)?, Refusal::Denied)?;
             return Ok(Vec::new());
         }
+        // Before ruleset 4 there is no tie.
+        require(self.state.latest(&charter.tie_key(*account))?.is_none(), Refusal::Denied)?;
         require(group.check_invitee(name).is_ok(), Refusal::Invalid)?;
         let invitations = group.invitations.checked_sub(1).ok_or(Refusal::Quota)?;
         Ok(vec![
@@ -81,6 +84,21 @@ impl Execution {
             Record::Group(Group { invitations, ..group }),
             Record::User(User { key: person, name: name.clone(), revoked: false }),
         ])
+    }
+
+    /// A site may tie an account to a person, unless the account has one already. Nothing changes or deletes a tie.
+    pub(crate) fn authorize_tie(&self, request: &Request) -> Step {
+        let Op::Save { condition: Condition::Absent, content, metadata } = &request.op else {
+            return Err(Refusal::Denied.into());
+        };
+        let tie = Tie::from_metadata(metadata).ok_or(Refusal::Denied)?;
+        let Tie { charter, account, person } = &tie;
+        require(charter.site == request.author && tie.key() == request.key, Refusal::Denied)?;
+        self.rules.verifier.charter(self.rules.committee.cluster, charter).map_err(|_| Refusal::Invalid)?;
+        self.managed_group(Inviter { group: charter.group_key(), manager: charter.site })?;
+        require(self.is_new_key(&charter.person(*account))?, Refusal::Denied)?;
+        require(self.record(&user_key(person))?.is_some(), Refusal::Invalid)?;
+        require(*content == Content::of_chunk(&[]) && *metadata == tie.to_metadata(), Refusal::Invalid)
     }
 
     /// Ends one of the author's own devices, but not her last. It may be asked for again.

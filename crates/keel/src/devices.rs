@@ -110,11 +110,12 @@ impl Keel {
     }
 
     /// Ends one of the user's devices for good, in every ring. She keeps her rights, and must keep a device.
+    /// An administrator's key is refused, since it would still give orders.
     pub async fn end_device(&self, key: PublicKey) -> Result<()> {
         let end = async {
             match self.0.user.end_device(key).await {
                 Ok(missed) => require_all_rings(missed),
-                Err(Cause::Refused(Refusal::Denied)) => Err(not_live()),
+                Err(Cause::Refused(Refusal::Denied) | Cause::NotEnrolled) => Err(not_live()),
                 Err(cause @ Cause::Refused(Refusal::Invalid)) => {
                     Err(Error::from(cause).saying("that is your last device, so it stays; add another first"))
                 }

@@ -101,6 +101,11 @@ impl Error {
         }
     }
 
+    /// Whether too few servers answered, so that the same call may succeed later.
+    pub fn may_pass(&self) -> bool {
+        self.0.cause.class() == Class::Unavailable
+    }
+
     /// If an update's outcome is unknown, the ticket for [`Project::outcome`](crate::Project::outcome).
     pub fn ticket(&self) -> Option<Ticket> {
         if let Cause::Unknown { request, .. } = self.0.cause { Some(request) } else { None }

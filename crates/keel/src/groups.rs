@@ -123,7 +123,8 @@ impl Group {
     /// Adds an enrolled user, by name or key, and returns her key. Only a manager may.
     pub async fn add(&self, who: &str) -> Result<PublicKey> {
         let add = async {
-            let key = self.keel.0.user.person_named(who).await?;
+            let user = &self.keel.0.user;
+            let key = user.person_of(user.key_named(who).await?).await?.key();
             self.set_member(key, true).await.map(|()| key)
         };
         self.keel.0.updating(add).await
@@ -137,7 +138,8 @@ impl Group {
             let withdrew = self.withdraw(who).await?;
             let key = match user.person_named(who).await {
                 Err(Cause::NotFound(_)) if withdrew => return Ok(Removed::Invitation),
-                key => key?,
+                Ok(former) if withdrew && former.is_revoked() => return Ok(Removed::Invitation),
+                person => person?.key(),
             };
             let was_member = user.is_member(self.record.key(), key).await?;
             // It is sent in any case, since a ring may have a membership that a recovery of the catalog has lost.
@@ -152,10 +154,19 @@ impl Group {
     }
 
     /// Ends all the devices of someone whom this group enrolled, for good, and returns her key. Only a manager may.
+    /// A name that has passed from one person to another is refused, since a repeated call would end the second.
     pub async fn end_devices_of(&self, who: &str) -> Result<PublicKey> {
         let user = &self.keel.0.user;
         let end = async {
-            let key = user.person_named(who).await?;
+            let person = user.person_named(who).await?;
+            let key = person.key();
+            if let Some(former) = person.namesakes().first() {
+                return Err(Error::usage(format!(
+                    "{} was the name of {former}, who has been ended, and is now that of {key}. So nothing was changed; give \
+                     the key of the one that you mean",
+                    printable(who)
+                )));
+            }
             if user.devices_of(key, Recency::Fresh).await?.sponsor != Some(self.record.key()) {
                 let why = format!(
                     "{} did not join by an invitation of @{} that gave it this power; the administrators can revoke her",
@@ -164,7 +175,7 @@ impl Group {
                 );
                 return Err(Error::from(Cause::Refused(Refusal::Denied)).saying(why));
             }
-            require_all_rings(user.end_person(key).await.map_err(|error| self.explain(error))?)?;
+            require_all_rings(user.end_person(&person).await.map_err(|error| self.explain(error))?)?;
             Ok(key)
         };
         self.keel.0.updating(end).await

@@ -34,6 +34,8 @@ const LONG_JOBS: usize = 8;
 /// What a stranger can make the site ask of another server waits in one of these queues, by her address.
 const QUEUES: usize = 32;
 const TURNS_OF_A_QUEUE: usize = 4;
+/// Those that have a turn or wait for one. One more is refused.
+const LENGTH_OF_A_QUEUE: usize = 128;
 
 /// A request whose body stalls for this long has failed.
 const STALL: Duration = Duration::from_secs(60);
@@ -108,28 +110,45 @@ impl Turns {
 }
 
 pub struct Queues {
-    all: [Arc<Semaphore>; QUEUES],
+    all: [Queue; QUEUES],
     hasher: RandomState,
+}
+
+struct Queue {
+    places: Arc<Semaphore>,
+    turns: Arc<Semaphore>,
 }
 
 impl Default for Queues {
     fn default() -> Self {
-        Self {
-            all: std::array::from_fn(|_| Semaphore::new(TURNS_OF_A_QUEUE).into()),
-            hasher: RandomState::new(),
-        }
+        let queue = |_| Queue {
+            places: Semaphore::new(LENGTH_OF_A_QUEUE).into(),
+            turns: Semaphore::new(TURNS_OF_A_QUEUE).into(),
+        };
+        Self { all: std::array::from_fn(queue), hasher: RandomState::new() }
     }
 }
 
 impl Queues {
-    pub async fn turn_of(&self, Peer(address): Peer) -> Turn {
+    pub async fn turn_of(&self, Peer(address): Peer) -> Result<[Turn; 2], Failure> {
         // One IPv6 network has any number of addresses.
         let network = match address.to_canonical() {
             IpAddr::V4(address) => u128::from(address.to_bits()),
             IpAddr::V6(address) => address.to_bits() >> 80,
         };
-        take(&self.all[self.hasher.hash_one(network) as usize % QUEUES]).await
+        let queue = &self.all[self.hasher.hash_one(network) as usize % QUEUES];
+        Ok([one_of(&queue.places)?, take(&queue.turns).await])
     }
+}
+
+/// For a site behind a proxy: a request is from the address that the proxy has added last.
+pub async fn as_the_proxy_reports(mut request: Request) -> Request {
+    let list =
+        request.headers().get_all("x-forwarded-for").iter().next_back().and_then(|it| it.to_str().ok());
+    if let Some(address) = list.and_then(|list| list.rsplit(',').next()?.trim().parse().ok()) {
+        request.extensions_mut().insert(Peer(address));
+    }
+    request
 }
 
 async fn take(turns: &Arc<Semaphore>) -> Turn {
@@ -196,5 +215,20 @@ mod tests {
 
         let silent = Body::from_stream(stream::pending::<io::Result<Bytes>>());
         assert!(unless_stalled(silent).next().await.unwrap().is_err());
+    }
+
+    #[tokio::test]
+    async fn a_queue_that_strangers_fill_is_short_and_goes_by_the_address_that_a_proxy_adds() {
+        let queues = Queues::default();
+        let stranger = Peer([192, 0, 2, 1].into());
+        let mut his =
+            Vec::from_iter((0..1000).map(|_| Box::pin(tokio::task::unconstrained(queues.turn_of(stranger)))));
+        let answered = Vec::from_iter(his.iter_mut().filter_map(FutureExt::now_or_never));
+        assert_eq!(answered.iter().flatten().count(), TURNS_OF_A_QUEUE);
+        assert_eq!(his.len() - answered.len(), LENGTH_OF_A_QUEUE - TURNS_OF_A_QUEUE);
+
+        let request = Request::builder().header("x-forwarded-for", "192.0.2.2, 192.0.2.1");
+        let request = as_the_proxy_reports(request.body(Body::empty()).unwrap()).await;
+        assert_eq!(request.extensions().get::<Peer>().unwrap().0, stranger.0);
     }
 }

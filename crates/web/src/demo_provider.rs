@@ -112,6 +112,7 @@ impl DemoProvider {
             client_secret: self.provider.password.clone(),
             scopes: Vec::new(),
             require: Default::default(),
+            admit_every_account: true,
         }
     }
 }
@@ -211,7 +212,7 @@ impl Provider {
         let now = chrono::Utc::now().timestamp();
         let claims = json!({
             "iss": self.issuer, "aud": CLIENT, "sub": name, "preferred_username": name, "nonce": nonce,
-            "iat": now, "exp": now + 300,
+            "iat": now, "auth_time": now, "exp": now + 300,
         });
         let signed = [json!({ "alg": "EdDSA" }), claims]
             .map(|it| BASE64_URL_SAFE_NO_PAD.encode(it.to_string()))

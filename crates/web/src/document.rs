@@ -36,11 +36,12 @@ pub fn document(title: &str, navigation: Markup, main: Markup) -> Markup {
 }
 
 /// An error page. If the script made the request, it shows only the text of `#failure`.
-pub fn failure(heading: &str, detail: &str) -> Markup {
+pub fn failure(heading: &str, detail: &str, offer: Markup) -> Markup {
     let main = html! {
         div.card.alone {
             h1 { (heading) }
             p #failure { (printable(detail)) }
+            (offer)
             button data-back { "Go back" }
         }
     };

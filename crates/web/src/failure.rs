@@ -4,17 +4,56 @@ use std::fmt::Display;
 
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use keel::raw::Cause;
+use keel::raw::{Cause, PrivacyError};
 use keel::{Error, ErrorKind};
+use maud::Markup;
 
 use crate::document;
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
+#[derive(Clone)]
 pub struct Failure {
     pub status: StatusCode,
     heading: &'static str,
     pub detail: String,
+    pub remedy: Option<Remedy>,
+}
+
+/// A change to the user's profile that ends a failure. She has no terminal there, so the page offers it.
+#[derive(Clone, PartialEq)]
+pub enum Remedy {
+    AcceptLoss,
+    /// The name of a project.
+    Forget(String),
+}
+
+impl Remedy {
+    /// With the failure in words that name no command.
+    fn of(cause: &Cause) -> Option<(Self, String)> {
+        Some(match cause {
+            Cause::Rewound { .. } => {
+                let why = "the servers no longer have all that you have seen here, so saved work may be lost: a recovery \
+                           or a restore has dropped it; keep your own copies, and tell the administrators";
+                (Self::AcceptLoss, why.into())
+            }
+            Cause::ChangedHands { name, creator } => {
+                let why = format!(
+                    "the project {name:?} that you knew was removed, and the name now belongs to another, which user \
+                     {creator:.8} created"
+                );
+                (Self::Forget(name.clone()), why)
+            }
+            Cause::Privacy(PrivacyError::NameChanged(name) | PrivacyError::NoSuchFingerprint(name)) => {
+                let why = format!(
+                    "you know {name:?} as a private project, or gave a fingerprint for it, and the servers show no such \
+                     project under that name"
+                );
+                (Self::Forget(name.clone()), why)
+            }
+            _ => return None,
+        })
+    }
 }
 
 impl Failure {
@@ -28,7 +67,12 @@ impl Failure {
             StatusCode::TOO_MANY_REQUESTS => "Too much at once",
             _ => "That did not work",
         };
-        Self { status, heading, detail: detail.to_string() }
+        Self { status, heading, detail: detail.to_string(), remedy: None }
+    }
+
+    /// The error's page, with something more that the user can do.
+    pub fn page(&self, offer: Markup) -> Response {
+        (self.status, document::failure(self.heading, &self.detail, offer)).into_response()
     }
 
     pub fn malformed(detail: impl Display) -> Self {
@@ -50,6 +94,9 @@ impl Failure {
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
+        if let Some((remedy, detail)) = Remedy::of(error.as_raw()) {
+            return Self { remedy: Some(remedy), ..Self::new(Self::status_of(&error), detail) };
+        }
         let detail = if let Some(latest) = error.latest() {
             format!("the file is now at version {latest}, so nothing was changed; look at it, and try again")
         } else if let Some(obstacle) = error.obstacle() {
@@ -74,6 +121,9 @@ impl From<Cause> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        (self.status, document::failure(self.heading, &self.detail)).into_response()
+        let mut response = self.page(Markup::default());
+        // Only the routes of her account know where its forms go.
+        response.extensions_mut().insert(self);
+        response
     }
 }

@@ -27,6 +27,7 @@ mod lab;
 mod links;
 mod login;
 mod pages;
+mod remedies;
 mod retention;
 mod routes;
 mod site;

@@ -56,6 +56,14 @@ impl<'a> Links<'a> {
         format!("{}/end", self.devices())
     }
 
+    pub fn accept_loss(self) -> String {
+        format!("{}/accept-loss", self.prefix)
+    }
+
+    pub fn forget(self, project: &str) -> String {
+        format!("{}/{}/forget", self.projects(), escape_name(project))
+    }
+
     pub fn cluster(self) -> String {
         format!("{}/cluster", self.prefix)
     }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn_with_state, map_response_with_state};
 use axum::routing::{get, post};
 
 use crate::account::Account;
-use crate::{bounds, content, folders, forms, pages, uploads};
+use crate::{bounds, content, folders, forms, pages, remedies, uploads};
 
 /// The caller lets only that person's requests through.
 pub fn routes_of(account: Arc<Account>) -> Router {
@@ -29,6 +29,8 @@ pub fn routes_of(account: Arc<Account>) -> Router {
         .route("/projects/{project}/people", get(pages::people).post(forms::share))
         .route("/projects/{project}/share", get(pages::sharing).post(forms::create_link))
         .route("/projects/{project}/end-link", post(forms::end_link))
+        .route("/projects/{project}/forget", post(remedies::forget))
+        .route("/accept-loss", post(remedies::accept_loss))
         .route("/devices", get(pages::devices).post(forms::add_device))
         .route("/devices/end", post(forms::end_device))
         .route("/cluster", get(pages::cluster))
@@ -38,6 +40,7 @@ pub fn routes_of(account: Arc<Account>) -> Router {
         .route("/projects/{project}/latest", post(uploads::latest))
         .route("/projects/{project}/files", post(uploads::upload_many))
         .route("/projects/{project}/zip", get(folders::download))
+        .route_layer(map_response_with_state(Arc::clone(&account), remedies::offer))
         .route_layer(from_fn_with_state(Arc::clone(&account.turns), bounds::count_as_open))
         .with_state(account)
 }

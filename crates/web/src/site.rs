@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::http::header::CONTENT_TYPE;
-use axum::middleware::{from_fn, from_fn_with_state, map_response};
+use axum::middleware::{from_fn, from_fn_with_state, map_request, map_response};
 use axum::routing::{MethodRouter, get, post};
 use hyper_util::service::TowerToHyperService;
 use keel::Error;
@@ -17,7 +17,7 @@ use crate::account::Host;
 use crate::credentials::Credentials;
 use crate::lab::{self, Lab, LabSettings};
 use crate::routes::routes_of;
-use crate::{guard, pages, visits};
+use crate::{bounds, guard, pages, visits};
 
 /// The most that a form may hold. An upload is streamed, and has no limit.
 const FORM_BYTES: usize = 16_000;
@@ -82,6 +82,11 @@ impl Site {
             .layer(from_fn(guard::refuse_other_origins))
             .merge(visits::routes(host))
             .layer(map_response(guard::confine));
+        // A site with no certificate is reached from elsewhere only through a proxy.
+        let routes = match url.starts_with("https:") {
+            true => routes,
+            false => routes.layer(map_request(bounds::as_the_proxy_reports)),
+        };
         tasks.spawn(listener.serve(TowerToHyperService::new(routes)));
         let monitor = Arc::clone(&host.monitor);
         tasks.spawn(async move { monitor.run().await });

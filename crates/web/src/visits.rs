@@ -122,7 +122,7 @@ impl Visits {
         if rest.len() > PATH_BYTES {
             return Err(Failure::malformed(format!("a path may have at most {PATH_BYTES} bytes")));
         }
-        let check = self.checks.turn_of(peer).await;
+        let check = self.checks.turn_of(peer).await?;
         let Visit { project, grant, .. } = Box::pin(self.keel.visit(&link)).await?;
         drop(check);
 

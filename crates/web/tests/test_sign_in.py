@@ -6,14 +6,16 @@ import http.server
 import json
 import re
 import secrets
+import shutil
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import parse_qs, urlencode, urlsplit
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from harness import PATIENCE_S
+from harness import PATIENCE_S, eventually
 
 from lab import Client, Lab, demo_provider
 
@@ -109,13 +111,77 @@ def test_a_key_that_she_has_ended_takes_its_sessions_along_and_a_leaver_stays_ou
     stolen.ask("/projects", {"name": site.group, "home": "hamburg"})
     laptop = log_in(site, stolen, tmp_path / "laptop")
     cluster.keel("device", "rm", stolen.key(), "--yes", **laptop)
+    # Her authentication must be later than the stolen session's, and a provider counts whole seconds.
+    time.sleep(1)
     ada = member(site, "ada")
     assert [it.ask(f"/projects/{site.group}").status for it in [ada, stolen]] == [200, 403]
     assert stolen.ask("/devices", {"code": "ab" * 32}).status == 403
+    assert "not signed in" in stolen.ask("/cluster").text
+    assert sorted(it.suffix for it in (site.profile / "people").iterdir()) == ["", ".2"], "a path had two keys"
 
     cluster.keel("group", "end-devices", site.group, f"ada@{site.group}", "--yes", KEEL_HOME=str(site.profile))
     assert ada.ask(f"/projects/{site.group}").status == 403
+    eventually("her session to end", lambda: "not signed in" in ada.ask("/projects").text)
     assert "has been ended" in Client(site).sign_in("ada").text
+    site.restart()
+    member(site, "Ada")
+    assert f"ada2@{site.group}" in members_of(site), "her name has passed to another account"
+
+
+def invite_site(site, name, own, tmp_path):
+    """Returns the last answer."""
+    site.cluster.keel("device", "invite", "--out", tmp_path / "device.invite", **own)
+    client = Client(site)
+    welcome = client.ask(client.visit_provider(name)).to
+    return client.ask(welcome, {"invitation": (tmp_path / "device.invite").read_text()})
+
+
+def test_an_account_that_invited_a_site_belongs_to_its_person_for_good(cluster, site, tmp_path):
+    ada, manager = {"KEEL_HOME": str(tmp_path / "ada")}, {"KEEL_HOME": str(site.profile)}
+    cluster.keel("group", "invite", site.group, "ada", "--out", tmp_path / "ada.invite", **manager)
+    cluster.keel("login", tmp_path / "ada.invite", **ada)
+    assert invite_site(site, "ada", ada, tmp_path).to == f"{site.url}/projects"
+
+    shutil.rmtree(site.profile / "people")
+    site.restart()
+    client = Client(site)
+    page = client.ask(client.ask(client.visit_provider("ada")).to).text
+    assert f"ada@{site.group}" in page and "Create my account" not in page
+    assert "/join" in client.ask("/join", {}).to
+    assert "someone else's" in invite_site(site, "ada", {}, tmp_path).text
+    assert invite_site(site, "ada", ada, tmp_path).to == f"{site.url}/projects"
+
+    cluster.keel("group", "end-devices", site.group, f"ada@{site.group}", "--yes", **manager)
+    assert "has been ended" in Client(site).sign_in("ada").text
+    site.start_site(f"{site.group}-next", demo_provider(cluster))
+    assert "has been ended" in Client(site).sign_in("ada").text
+    assert members_of(site) == [f"ada@{site.group}"]
+
+
+def test_dismissing_a_site_says_that_it_still_acts_as_its_people(cluster, site):
+    member(site, "ada")
+    said = cluster.keel("admin", "group", site.group, "--dismiss", f"{site.group}-site", "--yes")
+    assert b"keel admin revoke" in said
+
+
+def test_a_newcomer_has_few_requests_under_way(site):
+    client = Client(site)
+    welcome = client.ask(client.visit_provider("ada")).to
+    with ThreadPoolExecutor(8) as pool:
+        statuses = lambda: {it.status for it in pool.map(client.ask, [welcome] * 8)}
+        eventually("a refusal", lambda: 429 in statuses())
+    assert client.ask(welcome, {}).to == f"{site.url}/projects"
+
+
+def test_she_can_forget_a_fingerprint_that_she_gave_for_the_wrong_project(cluster, site):
+    ada = member(site, "ada")
+    ada.ask("/projects", {"name": site.group, "home": "hamburg"})
+    cluster.keel("project", "create", f"{site.group}-other", "--private", "--no-recovery-key")
+    fingerprint = re.search(rb"fingerprint\s+(\S+)", cluster.keel("project", "show", f"{site.group}-other"))[1]
+    ada.ask(f"/projects/{site.group}/accept", {"fingerprint": fingerprint})
+    failure = ada.ask(f"/projects/{site.group}")
+    assert failure.status == 502
+    assert ada.ask(ada.ask(re.search(r'action="([^"]*)"', failure.text)[1], {}).to).status == 200
 
 
 def test_someone_with_a_key_of_her_own_invites_the_site_and_outlasts_it(cluster, site, browser, tmp_path):
@@ -178,7 +244,7 @@ def encoded(data):
 
 @contextlib.contextmanager
 def careless_provider():
-    """It answers each code with the token that the code itself is."""
+    """It answers each code with the token that the code itself is. UserInfo gives that token's claim `later`."""
     keys = [Ed25519PrivateKey.generate()]
 
     class Handler(http.server.BaseHTTPRequestHandler):
@@ -188,15 +254,19 @@ def careless_provider():
                 return self.answer(
                     keys=[dict(kty="OKP", crv="Ed25519", x=encoded(keys[0].public_key().public_bytes_raw()))]
                 )
+            if self.path == "/userinfo":
+                claims = json.loads(base64.urlsafe_b64decode(self.headers["Authorization"].split(".")[1] + "=="))
+                return self.answer(**{"sub": claims["sub"]} | claims.get("later", {}))
             places = dict(
                 authorization_endpoint=f"{issuer}/in", token_endpoint=f"{issuer}/token", jwks_uri=f"{issuer}/keys"
             )
             kinds = dict(response_types_supported=["code"], subject_types_supported=["public"])
+            places["userinfo_endpoint"] = f"{issuer}/userinfo"
             self.answer(issuer=issuer, **places, **kinds, id_token_signing_alg_values_supported=["EdDSA", "none"])
 
         def do_POST(self):
             form = parse_qs(self.rfile.read(int(self.headers["Content-Length"])).decode())
-            self.answer(access_token="a", token_type="Bearer", id_token=form["code"][0])
+            self.answer(access_token=form["code"][0], token_type="Bearer", id_token=form["code"][0])
 
         def answer(self, **fields):
             self.send_response(200)
@@ -247,6 +317,56 @@ def test_only_a_sound_token_for_this_site_and_this_attempt_signs_anyone_in(lab):
         keys[0] = Ed25519PrivateKey.generate()
         time.sleep(2.5)
         assert status() == 303, "the provider's new key is not fetched"
+
+
+def come_back(client, asked, key, **claims):
+    """Finishes the attempt for which the site has sent the browser to the address `asked`."""
+    query = {name: value for name, [value] in parse_qs(urlsplit(asked).query).items()}
+    now = int(time.time())
+    claims = dict(iss=asked.split("/in?")[0], aud="keel", sub="1", nonce=query["nonce"], iat=now, exp=now + 600) | claims
+    signed = f"{encoded({'alg': 'EdDSA'})}.{encoded(claims)}"
+    code = f"{signed}.{encoded(key.sign(signed.encode()))}"
+    return client.ask("/signed-in?" + urlencode({"state": query["state"], "code": code}))
+
+
+def test_claims_come_from_user_info_too_and_names_never_run_out(lab, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with careless_provider() as (issuer, [key]):
+        provider = {"issuer": issuer, "client_id": "keel", "client_secret": "s", "require.groups": "ocean"}
+        lab.start_site(f"{lab.group}-site", provider)
+
+        def welcome(**claims):
+            client = Client(lab)
+            answer = come_back(client, client.ask("/sign-in").to, key, **claims)
+            return client.ask(answer.to).text if answer.to else answer.status
+
+        hers = dict(groups=["ocean"], preferred_username="李", email="li@uni.example")
+        assert f">li@{lab.group}<" in welcome(later=hers)
+        assert welcome(later=hers | {"sub": "2"}) == welcome(later=hers | {"groups": ["ice"]}) == 403
+        lab.cluster.keel("admin", "invite", *[f"bo{n if n > 1 else ''}@{lab.group}" for n in range(1, 201)], "--yes")
+        assert f">bo201@{lab.group}<" in welcome(groups=["ocean"], preferred_username="bo")
+
+
+def test_an_attempt_works_once_and_after_a_sign_out_only_a_later_authentication_counts(lab):
+    with careless_provider() as (issuer, [key]):
+        lab.start_site(f"{lab.group}-site", {"issuer": issuer, "client_id": "keel", "client_secret": "s"})
+        ada, remembered = Client(lab), int(time.time()) - 60
+        asked = ada.ask("/sign-in").to
+        assert "max_age=" in asked
+        assert ada.ask(come_back(ada, asked, key, auth_time=remembered).to, {}).to == f"{lab.url}/projects"
+        assert "Sign out everywhere" in ada.ask("/devices").text
+        assert come_back(ada, asked, key, auth_time=remembered).status == 403
+        ada.ask("/sign-out", {})
+        assert come_back(ada, asked, key, auth_time=remembered).status == 403
+
+        lab.restart()
+        for claims in [dict(auth_time=remembered), dict(auth_time=remembered + 30), {}]:
+            other = Client(lab)
+            asked = come_back(other, other.ask("/sign-in").to, key, **claims).to
+            assert "prompt=login" in asked
+            assert come_back(other, asked, key, **claims).status == other.ask("/projects").status == 403
+        later = come_back(other, other.ask("/sign-in").to, key, auth_time=int(time.time()))
+        assert later.to == f"{lab.url}/projects"
 
 
 def test_the_demos_lab_needs_no_set_up(cluster, browser):

@@ -10,7 +10,7 @@ use keel_proof::{Key, Op, ProjectId, PublicKey, Time};
 
 use super::groups::MissedRings;
 use super::settings::Grant;
-use super::{Pick, PlaceOfRight, User};
+use super::{Ending, Person, Pick, PlaceOfRight, User};
 use crate::{Error, Recency};
 
 /// One of a person's live keys.
@@ -63,12 +63,14 @@ impl User {
 
     /// Ends one of this person's devices, and tells every ring.
     pub async fn end_device(&self, key: PublicKey) -> Result<MissedRings, Error> {
+        self.require_no_administrator(Ending::Device(key)).await?;
         self.end(PlaceOfRight::OwnDevices, key, Op::EndDevice(key)).await
     }
 
     /// As a manager of the group that enrolled her, ends all of this person's devices, and tells every ring.
-    pub async fn end_person(&self, person: PublicKey) -> Result<MissedRings, Error> {
-        self.end(PlaceOfRight::Cluster, person, Op::EndPerson(person)).await
+    pub async fn end_person(&self, person: &Person) -> Result<MissedRings, Error> {
+        self.require_no_administrator(Ending::Person(person)).await?;
+        self.end(PlaceOfRight::Cluster, person.key(), Op::EndPerson(person.key())).await
     }
 
     async fn end(&self, place: PlaceOfRight, key: PublicKey, op: Op) -> Result<MissedRings, Error> {
@@ -154,7 +156,8 @@ impl User {
     }
 
     /// ⚠ In a private project, whoever lowers another person's key lowers all her devices that have more than is left to it.
-    pub(super) async fn with_their_other_devices(
+    /// That key may be any of hers, even one that has ended or is no member.
+    pub async fn with_their_other_devices(
         &self,
         project: ProjectId,
         mut grants: Vec<Grant>,
@@ -167,12 +170,20 @@ impl User {
         let person_of = |key: &PublicKey| *members.devices.get(key).unwrap_or(key);
         for (key, right) in grants.clone() {
             let is_lowered = right.is_none() || members.rights.get(&key).copied() > right;
-            if !is_lowered || person_of(&key) == self.person() {
+            if !is_lowered {
+                continue;
+            }
+            // The ring knows whose its members are, so removing one needs no catalog.
+            let person = match members.rights.contains_key(&key) {
+                true => person_of(&key),
+                false => self.person_of(key).await?.key(),
+            };
+            if person == self.person() {
                 continue;
             }
             for (other, had) in &members.rights {
                 let is_named = grants.iter().any(|(named, _)| named == other);
-                if person_of(other) == person_of(&key) && Some(*had) > right && !is_named {
+                if person_of(other) == person && Some(*had) > right && !is_named {
                     grants.push((*other, right));
                 }
             }

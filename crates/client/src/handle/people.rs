@@ -7,10 +7,10 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_proof::catalog::{INVITATIONS, Invitation, Record, group_key, invitation_key, user_key};
 use keel_proof::grant::Grant;
-use keel_proof::{Invalid, Key, OfferedKey, Op, ProjectId, PublicKey, Right};
+use keel_proof::{Key, OfferedKey, Op, ProjectId, PublicKey, Right};
 
 use super::User;
-use crate::{Error, Recency, Role, printable, tidy_name};
+use crate::{Error, Recency, Role, printable};
 
 /// The longest wait for names. It is short, since projects must keep working while the catalog is unreachable.
 const NAME_PATIENCE: Duration = Duration::from_secs(2);
@@ -174,37 +174,6 @@ impl User {
             return Ok(Identity { key, person, kind });
         }
         Ok(Identity { key, person: key, kind: IdentityKind::NotEnrolled })
-    }
-
-    /// Resolves an enrolled user's name, `@` and a group's name, or a key in hex.
-    pub async fn key_named(&self, name: &str) -> Result<PublicKey, Error> {
-        if let Ok(key) = name.parse() {
-            return Ok(key);
-        }
-        if let Some(group) = name.strip_prefix('@') {
-            return Ok(self.group(group).await?.key());
-        }
-        let mut users = self.client.users(Recency::Fresh).await?;
-        users.retain(|user| !user.revoked && tidy_name(&user.name) == tidy_name(name));
-        // Names that differ only in spaces or Unicode form may have been enrolled by an earlier release.
-        if users.iter().any(|user| user.name == name) {
-            users.retain(|user| user.name == name);
-        }
-        match users.as_slice() {
-            [user] => Ok(user.key),
-            [] => Err(Error::NotFound(format!("nobody is enrolled as {name:?}; give their key instead"))),
-            _ => {
-                Err(Error::Invalid(Invalid::Malformed("several users have that name; give the key instead")))
-            }
-        }
-    }
-
-    /// As [`Self::key_named`], but a device's key means its person.
-    pub async fn person_named(&self, name: &str) -> Result<PublicKey, Error> {
-        match name.parse() {
-            Ok(key) => Ok(self.device(key, Recency::Fresh).await?.map_or(key, |device| device.person())),
-            Err(_) => self.key_named(name).await,
-        }
     }
 
     /// Everyone who has a right in the project, or holds its key: owners first, and then by name.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use keel_proof::catalog::{Project, Record};
-use keel_proof::charter::{Charter, SignIn};
+use keel_proof::charter::{Charter, SignIn, Tie};
+use keel_proof::content::Content;
 use keel_proof::device::{Device, DeviceInvitation, Host, INVITATION_LIFETIME, MOST_LIVE};
 use keel_proof::group::Group;
 use keel_proof::propagation::News;
@@ -298,4 +299,45 @@ fn w30_a_site_needs_its_labs_charter_its_groups_office_and_an_allowance() {
 
     assert_eq!(catalog.run(NEXT_SITE, Key::new(ProjectId::CATALOG, ""), Op::EndPerson(ada)), DONE);
     assert_eq!(catalog.admit(catalog.signed_in(SITE, ADA, PHONE)), DENIED);
+}
+
+fn tie(catalog: &mut Ring, author: u32, condition: Condition, tie: &Tie) -> Outcome {
+    let (content, metadata) = (Content::of_chunk(&[]), tie.to_metadata());
+    catalog.run(author, tie.key(), Op::Save { condition, content, metadata })
+}
+
+#[test]
+fn w30_an_account_belongs_to_one_person_for_good() {
+    const VERA: Hash = Hash([2; 32]);
+    let lab_under = |ruleset| {
+        let mut catalog = Ring::catalog_under(ruleset);
+        let records = [(0, user(SITE, false)), (0, user(NEXT_SITE, false)), (0, lab(5))];
+        assert_eq!(catalog.publish(&records), DONE);
+        let hers = Tie { charter: catalog.charter(LAB, SITE), account: VERA, person: public(OWNER) };
+        (catalog, hers)
+    };
+    let (mut catalog, hers) = lab_under(Ruleset::V3);
+    assert_eq!(tie(&mut catalog, SITE, Condition::Absent, &hers), DENIED);
+    assert_eq!(catalog.admit(catalog.signed_in(SITE, VERA, PHONE)), DONE);
+
+    let (mut catalog, hers) = lab_under(Ruleset::V4);
+    assert_eq!(catalog.admit(catalog.signed_in(SITE, ADA, HELD)), DONE);
+    let unsigned = Charter { lab: public(LAB), ..catalog.charter(THIEF, SITE) };
+    let refused = [
+        (NEXT_SITE, hers.clone(), DENIED),
+        (GUEST, Tie { charter: catalog.charter(LAB, GUEST), ..hers.clone() }, DENIED),
+        (SITE, Tie { charter: unsigned, ..hers.clone() }, INVALID),
+        (SITE, Tie { account: ADA, ..hers.clone() }, DENIED),
+        (SITE, Tie { person: public(THIEF), ..hers.clone() }, INVALID),
+    ];
+    for (author, flawed, outcome) in refused {
+        assert_eq!(tie(&mut catalog, author, Condition::Absent, &flawed), outcome, "{flawed:?}");
+    }
+    assert_eq!(tie(&mut catalog, SITE, Condition::Absent, &hers), saved(1));
+
+    let other = Tie { charter: catalog.charter(LAB, NEXT_SITE), account: VERA, person: public(GUEST) };
+    assert_eq!(tie(&mut catalog, NEXT_SITE, Condition::Always, &other), DENIED);
+    assert!(matches!(tie(&mut catalog, NEXT_SITE, Condition::Absent, &other), Outcome::Conflict { .. }));
+    assert_eq!(catalog.run(SITE, hers.key(), Op::Delete { condition: Condition::Always }), DENIED);
+    assert_eq!(catalog.admit(catalog.signed_in(NEXT_SITE, VERA, PHONE)), DENIED);
 }

@@ -22,6 +22,8 @@ pub struct Grant {
     who: String,
     /// Everyone's own right, if that was read.
     rights: BTreeMap<PublicKey, Right>,
+    /// The greatest right that the change replaces.
+    had: Option<Right>,
     /// Whose right it is.
     pub key: PublicKey,
     /// Empty, unless the change is for [one folder](Self::in_folder).
@@ -108,8 +110,14 @@ impl Project {
                 rights => rights,
             }
         };
-        let (key, rights) =
-            self.keel.remembering(async { tokio::try_join!(user.key_named(who), rights) }).await?;
+        let key = async {
+            // Someone who has been revoked is still listed, until her right is taken away.
+            if right.is_none() && !who.starts_with('@') && who.parse::<PublicKey>().is_err() {
+                return Ok(user.person_named(who).await?.key());
+            }
+            user.key_named(who).await
+        };
+        let (key, rights) = self.keel.remembering(async { tokio::try_join!(key, rights) }).await?;
         // Whoever controls the catalog could put their own key under a colleague's name.
         if self.is_private() && who.parse() != Ok(key) {
             return Err(Error::needs_a_key(key));
@@ -119,10 +127,17 @@ impl Project {
             // `keel whoami` shows a device's key, and a plain project knows only its person.
             key = user.identities([key]).await[&key].person;
         }
+        let mut had = rights.get(&key).copied();
+        if self.is_private() && right.is_none() && had.is_none() {
+            let hers = user.with_their_other_devices(self.id(), vec![(key, None)]);
+            let hers = self.keel.remembering(Box::pin(hers)).await?;
+            had = hers.iter().filter_map(|(key, _)| rights.get(key).copied()).max();
+        }
         Ok(Grant {
             project,
             who: who.into(),
             rights,
+            had,
             key,
             folder: String::new(),
             until: None,
@@ -141,7 +156,7 @@ impl Grant {
 
     /// Their own right now, apart from what a group gives them. It is `None` too if it was not read.
     pub fn had(&self) -> Option<Right> {
-        self.rights.get(&self.key).copied()
+        self.had
     }
 
     /// Whether it takes anything away. It then needs consent, since an owner cannot undo that for herself.

@@ -6,7 +6,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::group::Group;
-use crate::{ClusterId, Document, Hash, Invalid, PublicKey, SecretKey, Signature, Verifier};
+use crate::{ClusterId, Document, Hash, Invalid, Key, Metadata, ProjectId, PublicKey, SecretKey};
+use crate::{Signature, Verifier, encode};
+
+/// The catalog has each [`Tie`] under this prefix.
+pub const TIES: &str = "accounts/";
+
+const TIE_LABEL: &str = "tie";
 
 /// A lab lets the site that has this key sign its people in.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,6 +34,29 @@ pub struct SignIn {
     pub name: String,
 }
 
+/// A site's word that an account belongs to someone who was enrolled before she came there (rule W30). It gives nobody a
+/// right. It is no [record](crate::catalog::Record), so no order can hold one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tie {
+    pub charter: Charter,
+    pub account: Hash,
+    pub person: PublicKey,
+}
+
+impl Tie {
+    pub fn key(&self) -> Key {
+        self.charter.tie_key(self.account)
+    }
+
+    pub fn to_metadata(&self) -> Metadata {
+        Metadata::from([(TIE_LABEL.to_owned(), encode(self).into())])
+    }
+
+    pub fn from_metadata(metadata: &Metadata) -> Option<Self> {
+        crate::extension::value(metadata.get(TIE_LABEL)?).ok()
+    }
+}
+
 impl Document for Charter {
     const KIND: &'static str = "charter";
     const FORMAT: u32 = 1;
@@ -45,6 +74,11 @@ impl Charter {
     /// What names the person who has this account. It does not depend on the site.
     pub fn person(&self, account: Hash) -> PublicKey {
         PublicKey(Hash::of("keel/signed-in/1", &(self.lab, &self.group, account)).0)
+    }
+
+    /// Where the catalog has this account's [`Tie`]. It does not depend on the site either.
+    pub fn tie_key(&self, account: Hash) -> Key {
+        Key::new(ProjectId::CATALOG, format!("{TIES}{}", self.person(account)))
     }
 }
 

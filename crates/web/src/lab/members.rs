@@ -1,244 +1,278 @@
-//! The keys that the site holds. Each is a profile in `people/` of the site's own, under its person's account.
+//! Whose an account is, and the key with which the site acts for her.
 //!
-//! Nothing there is irreplaceable but the key of a private project: whoever signs in and has no live key gets a new one.
+//! No such key is irreplaceable, unless it has a private project's. Whoever signs in and has no live one gets a new one. If
+//! she was enrolled elsewhere, that takes her invitation.
 
 use std::collections::HashMap;
-use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::{fs, io};
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::StatusCode;
 use keel::raw::Profile;
 use keel::{DeviceInvite, ErrorKind, Keel};
-use keel_proof::charter::{Charter, SignIn};
+use keel_proof::charter::{Charter, SignIn, Tie};
 use keel_proof::device::{self, Device, LABEL_BYTES};
-use keel_proof::{Hash, SecretKey};
+use keel_proof::{Hash, PublicKey, SecretKey, catalog};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use unicode_normalization::UnicodeNormalization;
-use unicode_normalization::char::is_combining_mark;
+use tokio::time::Instant;
 
+use super::held_keys::HeldKeys;
+use super::names::Names;
 use super::provider::Visitor;
 use crate::account::{Account, Host, Terms};
+use crate::bounds::one_of;
 use crate::failure::{Failure, Result};
 use crate::pages::no_such_page;
 use crate::routes::routes_of;
 
-/// Leaves room for a number, within the 63 characters of a name.
-const NAME_LENGTH: usize = 40;
+/// The requests that an account may have under way before it has joined.
+const NEWCOMERS_REQUESTS: usize = 2;
 
-const FORMS_AT_ONCE: usize = 2;
-
-/// Each reads the list of names and tells every ring, all as the site's one user. A whole course at once would time out.
+/// Each tells every ring, all as the site's one user. A whole course at once would time out.
 const ENROLMENTS_AT_ONCE: usize = 64;
+
+/// While she uses the site, it asks the catalog this often whether her key has ended. The rings refuse that key at once.
+const CHECK_PERIOD: Duration = Duration::from_secs(10);
 
 /// Someone for whom the site holds a key. It lives as long as her sessions do.
 pub struct Member {
-    pub account: Hash,
     pub routes: Router,
     keel: Keel,
+    checked: Mutex<Instant>,
 }
 
 /// How someone who has signed in is to get a key, if the site holds none for her.
 pub enum Way {
-    /// Only if she has been enrolled before.
+    /// Only if a site of this lab has enrolled her.
     Return,
     Enrol,
     /// She has a key of her own, with which she has invited the site.
     Invited(Box<DeviceInvite>),
 }
 
+/// What someone for whom the site has no live key can do.
+pub enum Offer {
+    /// She may enrol under this name, or invite the site.
+    New(String),
+    /// Her account belongs to the person of this name, who must invite the site again.
+    Known(String),
+}
+
 pub struct Members {
     host: Host,
     charter: Charter,
     terms: Arc<Terms>,
+    keys: HeldKeys,
     accounts: Mutex<HashMap<Hash, Arc<Place>>>,
-    /// The names that have been offered. The catalog does not refuse one that is taken.
-    names: Mutex<HashMap<Hash, String>>,
+    names: Names,
     enrolments: Semaphore,
 }
 
 struct Place {
-    /// It is locked while its account signs in.
+    /// It is locked while its account's keys are looked at or changed.
     member: tokio::sync::Mutex<Weak<Member>>,
-    forms: Arc<Semaphore>,
+    requests: Arc<Semaphore>,
+}
+
+impl Member {
+    /// Projects work while the catalog has no quorum, and their rings refuse a key that has ended.
+    pub async fn is_live(&self) -> Result<bool> {
+        match self.keel.fresh().past_losses().enrolment().await {
+            Err(error) if error.kind() == ErrorKind::Unavailable => Ok(true),
+            enrolment => Ok(enrolment?.is_some_and(|user| !user.revoked)),
+        }
+    }
+
+    /// Whether the caller is to ask [`Self::is_live`] now.
+    pub fn take_check(&self) -> bool {
+        let mut checked = self.checked.lock();
+        let is_due = checked.elapsed() > CHECK_PERIOD;
+        if is_due {
+            *checked = Instant::now();
+        }
+        is_due
+    }
 }
 
 impl Members {
     pub fn new(host: Host, charter: Charter, terms: Arc<Terms>) -> Self {
-        let enrolments = Semaphore::new(ENROLMENTS_AT_ONCE);
-        Self { host, charter, terms, accounts: Mutex::default(), names: Mutex::default(), enrolments }
+        Self {
+            keys: HeldKeys::of(&host.handle.profile),
+            host,
+            charter,
+            terms,
+            accounts: Mutex::default(),
+            names: Names::default(),
+            enrolments: Semaphore::new(ENROLMENTS_AT_ONCE),
+        }
     }
 
     pub fn group(&self) -> &str {
         &self.charter.group
     }
 
-    /// `None` if she is new, and has not said how she wants to join.
-    pub async fn admit(&self, visitor: &Visitor, way: Way) -> Result<Option<Arc<Member>>> {
-        let place = self.place_of(visitor);
-        let mut place = place.member.lock().await;
-        let member = match place.upgrade() {
-            None if self.folder_of(visitor).exists() => {
-                Some(self.open(visitor, Profile::open(self.folder_of(visitor))?)?)
-            }
-            member => member,
-        };
-        let member = match member {
-            Some(member) if is_live(&member.keel).await? => Some(member),
-            ended => self.give_a_key(visitor, way, ended.as_deref()).await?,
-        };
-        *place = member.as_ref().map(Arc::downgrade).unwrap_or_default();
-        Ok(member)
+    pub fn accounts(&self) -> Result<Vec<Hash>> {
+        Ok(Vec::from_iter(self.keys.accounts()?))
     }
 
-    /// Held while her form to join is read, which may be large.
-    pub fn turn_to_join(&self, visitor: &Visitor) -> Result<OwnedSemaphorePermit> {
-        let forms = Arc::clone(&self.place_of(visitor).forms);
-        forms
-            .try_acquire_owned()
-            .map_err(|_| Failure::new(StatusCode::TOO_MANY_REQUESTS, "you are joining already"))
-    }
-
-    fn place_of(&self, visitor: &Visitor) -> Arc<Place> {
-        let new = || Place { member: Default::default(), forms: Semaphore::new(FORMS_AT_ONCE).into() }.into();
-        Arc::clone(self.accounts.lock().entry(visitor.account).or_insert_with(new))
-    }
-
-    /// The name that she gets if she enrols.
-    pub async fn name_for(&self, visitor: &Visitor) -> Result<String> {
-        let stem = plain_name(&visitor.nickname);
-        let names = (1..200).map(|number| match number {
-            1 => format!("{stem}@{}", self.group()),
-            _ => format!("{stem}{number}@{}", self.group()),
-        });
-        let free = self.site().free_names(names.collect()).await?;
-        let mut offered = self.names.lock();
-        offered.remove(&visitor.account);
-        let name = free.into_iter().find(|name| !offered.values().any(|other| other == name));
-        let name =
-            name.ok_or_else(|| Failure::new(StatusCode::CONFLICT, "too many people here have your name"))?;
-        offered.insert(visitor.account, name.clone());
-        Ok(name)
-    }
-
-    async fn give_a_key(
+    /// `None` if she must first say how she wants to join. `on_end` is told if her key turns out to have ended.
+    pub async fn admit<Told: Future<Output = ()>>(
         &self,
         visitor: &Visitor,
         way: Way,
-        ended: Option<&Member>,
+        on_end: impl FnOnce(Arc<Member>) -> Told,
     ) -> Result<Option<Arc<Member>>> {
+        let place = self.place_of(visitor.account);
+        let mut place = place.member.lock().await;
+        let held = match place.upgrade() {
+            None => self.keys.newest_of(visitor.account)?.map(|it| self.open(it)).transpose()?,
+            member => member,
+        };
+        let member = match held {
+            Some(member) if member.is_live().await? => member,
+            ended => {
+                if let Some(ended) = ended {
+                    on_end(ended).await;
+                }
+                // A key may be added though this fails, and the next sign-in must then open that.
+                *place = Weak::new();
+                let Some(member) = self.give_a_key(visitor, way).await? else { return Ok(None) };
+                member
+            }
+        };
+        *place = Arc::downgrade(&member);
+        Ok(Some(member))
+    }
+
+    /// Held during each request of someone who has not joined.
+    pub fn newcomers_turn(&self, visitor: &Visitor) -> Result<OwnedSemaphorePermit> {
+        one_of(&self.place_of(visitor.account).requests)
+    }
+
+    pub async fn offer(&self, visitor: &Visitor) -> Result<Offer> {
+        Ok(match self.person_with(visitor.account).await? {
+            Some(person) => Offer::Known(person.name),
+            None => Offer::New(self.name_for(visitor).await?),
+        })
+    }
+
+    /// Has the catalog record whose this account is, unless it has. If it may have lost changes, this repeats her removals.
+    pub async fn repair(&self, account: Hash, may_have_lost: bool) -> Result<()> {
+        let place = self.place_of(account);
+        let (newest, held) = {
+            let _unchanged = place.member.lock().await;
+            (self.keys.newest_of(account)?, self.held_for(account)?)
+        };
+        let Some(newest) = newest else { return Ok(()) };
+        let keel = Keel::from(self.host.handle.beside(newest)?);
+        let repeated = if may_have_lost { repeat_lost_changes(&keel).await } else { Ok(()) };
+        let site = self.site();
+        if let Some(person) = site.person_with_account(&self.charter, account, &held).await? {
+            site.tie_account(&Tie { charter: self.charter.clone(), account, person: person.key }).await?;
+        }
+        Ok(repeated?)
+    }
+
+    fn place_of(&self, account: Hash) -> Arc<Place> {
+        let new = || {
+            Place { member: Default::default(), requests: Semaphore::new(NEWCOMERS_REQUESTS).into() }.into()
+        };
+        Arc::clone(self.accounts.lock().entry(account).or_insert_with(new))
+    }
+
+    /// The keys that the site has made for this account, newest first.
+    fn held_for(&self, account: Hash) -> Result<Vec<PublicKey>> {
+        let folders = self.keys.folders_of(account)?.into_iter().rev();
+        folders.map(|folder| Ok(Profile::open(folder)?.key().public())).collect()
+    }
+
+    /// Whose this account is, if it is anyone's yet. It fails if she has been ended.
+    async fn person_with(&self, account: Hash) -> Result<Option<catalog::User>> {
+        match self.site().person_with_account(&self.charter, account, &self.held_for(account)?).await? {
+            Some(person) if person.revoked => {
+                let why =
+                    format!("{} has been ended by its lab or the administrators, for good", person.name);
+                Err(Failure::new(StatusCode::FORBIDDEN, why))
+            }
+            person => Ok(person),
+        }
+    }
+
+    async fn name_for(&self, visitor: &Visitor) -> Result<String> {
+        self.names.offer(&self.site(), self.group(), visitor.account, visitor.name.as_deref()).await
+    }
+
+    async fn give_a_key(&self, visitor: &Visitor, way: Way) -> Result<Option<Arc<Member>>> {
         let _turn = self.enrolments.acquire().await;
+        let account = visitor.account;
+        let site = self.site();
         let key = keel_net::random_key();
         let Some(device) = self.device_for(visitor, way, &key).await? else { return Ok(None) };
-        let folder = self.folder_of(visitor);
-        if let Some(ended) = ended {
-            // An heir may still need that key for a private project.
-            fs::rename(&folder, folder.with_extension(format!("{:.16}", ended.keel.key())))
-                .map_err(cannot_keep)?;
-        }
+        let has_had_a_key = !self.keys.folders_of(account)?.is_empty();
         // The key is on disk first, so that the catalog never has one that a crash has lost.
-        let profile = self.write_profile(&folder, &key, &device)?;
-        match self.site().add_device(&device).await {
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::Denied | ErrorKind::Quota | ErrorKind::Invalid | ErrorKind::Conflict
-                ) =>
-            {
-                fs::remove_dir_all(&folder).map_err(cannot_keep)?;
-                Err(error.into())
+        let profile = self.keys.add(&site, account, &key, &device)?;
+        if let Err(error) = site.add_device(&device).await {
+            use ErrorKind::{Conflict, Denied, Invalid, Quota};
+            if matches!(error.kind(), Denied | Quota | Invalid | Conflict) {
+                self.keys.discard(profile)?;
             }
-            added => Ok(Some(added.map_err(Failure::from).and_then(|()| self.open(visitor, profile))?)),
+            return Err(error.into());
         }
+        let member = self.open(profile)?;
+        // Her key works without these two, and the site tries them again at its next start.
+        let tie = Tie { charter: self.charter.clone(), account, person: device.person() };
+        if let Err(error) = site.tie_account(&tie).await {
+            tracing::warn!("cannot record whose the account {account} is: {error}");
+        }
+        if has_had_a_key && let Err(error) = repeat_lost_changes(&member.keel).await {
+            tracing::warn!("for the account {account}: {error}");
+        }
+        Ok(Some(member))
     }
 
     async fn device_for(&self, visitor: &Visitor, way: Way, key: &SecretKey) -> Result<Option<Device>> {
         let address = self.terms.address.split_once("://").map_or("", |(_, host)| host);
         let label = address[..address.floor_char_boundary(LABEL_BYTES)].to_owned();
-        let name = match (self.site().enrolment_of(self.charter.person(visitor.account)).await?, way) {
-            (Some(user), _) if user.revoked => {
-                let why = format!("{} has been ended by its lab or the administrators, for good", user.name);
+        let name = match (self.person_with(visitor.account).await?, way) {
+            (Some(person), _) if person.key == self.charter.person(visitor.account) => person.name,
+            (Some(person), Way::Invited(invite)) if invite.welcome.invitation.person != person.key => {
+                let why =
+                    format!("your account belongs to {}, and that invitation is someone else's", person.name);
                 return Err(Failure::new(StatusCode::FORBIDDEN, why));
             }
-            (Some(user), _) => user.name,
-            (None, Way::Return) => return Ok(None),
-            (None, Way::Enrol) => self.name_for(visitor).await?,
-            (None, Way::Invited(invite)) => {
+            (_, Way::Invited(invite)) => {
                 let host = Some(device::Host::Invited(self.charter.site));
                 let ticket = SecretKey::from_seed(invite.ticket);
                 return Ok(Some(Device::hosted(invite.welcome.invitation, &ticket, key, label, host)));
             }
+            (None, Way::Enrol) => self.name_for(visitor).await?,
+            (Some(_), Way::Enrol) | (_, Way::Return) => return Ok(None),
         };
         let sign_in = SignIn { charter: self.charter.clone(), account: visitor.account, name };
         Ok(Some(self.site().signed_in(sign_in, key, label)))
     }
 
-    fn write_profile(&self, folder: &Path, key: &SecretKey, device: &Device) -> Result<Profile> {
-        let draft = folder.with_extension("new");
-        if draft.exists() {
-            fs::remove_dir_all(&draft).map_err(cannot_keep)?;
-        }
-        let site = self.site();
-        Profile::join(&draft, &site.directory(), key, site.site())?.become_device(device.clone())?;
-        fs::rename(&draft, folder).map_err(cannot_keep)?;
-        fs::File::open(folder.with_file_name(""))
-            .and_then(|people| people.sync_all())
-            .map_err(cannot_keep)?;
-        Ok(Profile::open(folder)?)
-    }
-
-    fn open(&self, visitor: &Visitor, profile: Profile) -> Result<Arc<Member>> {
+    fn open(&self, profile: Profile) -> Result<Arc<Member>> {
         let handle = self.host.handle.beside(profile)?.writable()?;
         let account = Arc::new(self.host.account(handle, String::new(), Some(Arc::clone(&self.terms))));
         tokio::spawn(Account::learn_name(Arc::clone(&account)));
         Ok(Arc::new(Member {
-            account: visitor.account,
             keel: account.keel.clone(),
             routes: routes_of(account).fallback(no_such_page),
+            checked: Instant::now().into(),
         }))
     }
 
-    fn site(&self) -> Keel {
-        self.host.handle.clone().into()
-    }
-
-    fn folder_of(&self, visitor: &Visitor) -> PathBuf {
-        self.host.handle.profile.folder().join("people").join(visitor.account.to_string())
+    /// The site saves no files of its own, so it has nobody to tell of a loss.
+    pub fn site(&self) -> Keel {
+        Keel::from(self.host.handle.clone()).past_losses()
     }
 }
 
-/// Projects work while the catalog has no quorum, and their rings refuse a key that has ended.
-async fn is_live(keel: &Keel) -> Result<bool> {
-    match keel.fresh().enrolment().await {
-        Err(error) if error.kind() == ErrorKind::Unavailable => Ok(true),
-        enrolment => Ok(enrolment?.is_some_and(|user| !user.revoked)),
-    }
-}
-
-fn cannot_keep(error: io::Error) -> Failure {
-    Failure::new(StatusCode::INTERNAL_SERVER_ERROR, format!("the site cannot keep your key: {error}"))
-}
-
-/// The nearest name that a group may give.
-fn plain_name(nickname: &str) -> String {
-    let own = nickname.split('@').next().unwrap_or_default().to_lowercase();
-    let letters = own.nfkd().filter(|letter| !is_combining_mark(*letter));
-    let plain = letters
-        .map(|it| if it.is_ascii_lowercase() || it.is_ascii_digit() || "._".contains(it) { it } else { '-' });
-    let name = String::from_iter(plain.take(NAME_LENGTH));
-    match name.trim_matches(['.', '_', '-']) {
-        "" => "user".into(),
-        name => name.into(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn any_nickname_gives_a_plain_name() {
-        let names = ["Zoë.Ng@uni.example", "_de la Cruz ", "李", "a@other-lab"].map(super::plain_name);
-        assert_eq!(names, ["zoe.ng", "de-la-cruz", "user", "a"]);
-    }
+/// She is still told of the loss when she next reads there.
+async fn repeat_lost_changes(keel: &Keel) -> keel::Result<()> {
+    let person = keel.person();
+    keel.past_losses().repeat_lost_changes(&|done| tracing::warn!("for user {person:.8}: {done}")).await
 }

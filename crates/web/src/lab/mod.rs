@@ -1,9 +1,13 @@
 //! A lab's site, which signs people in by OpenID Connect and holds a key for each (rule W30).
 //!
-//! `sign_in` has the steps, `provider` checks who someone is, `members` has the keys, and `sessions` the cookies.
+//! `sign_in` has the steps, `provider` checks who someone is, and `sessions` has the cookies. `members` finds whose an
+//! account is, with `names` and `held_keys`. `repairs` looks after those keys when a ring has been recovered.
 
+mod held_keys;
 mod members;
+mod names;
 mod provider;
+mod repairs;
 mod sessions;
 mod settings;
 mod sign_in;
@@ -28,9 +32,9 @@ use crate::bounds::Queues;
 use crate::credentials::cookies_named;
 use crate::failure::{Failure, Result};
 use crate::pages;
-use members::Members;
+use members::{Member, Members};
 use provider::Provider;
-use sessions::{Sessions, Signed};
+use sessions::{Session, Sessions};
 pub use settings::{LabSettings, ProviderSettings};
 
 /// A device's invitation holds the cluster's directory.
@@ -65,12 +69,15 @@ impl Lab {
         }
         let terms = Arc::new(Terms::new(address.unwrap_or(listens_at.into()), quota));
         let provider = Provider::new(provider, format!("{}/signed-in", terms.address));
+        let folder = profile.folder().join("signed-out");
+        let cannot_use = keel::raw::Cause::io(format!("cannot use {}", folder.display()));
+        let sessions = Sessions::open(folder).map_err(cannot_use)?;
         Ok(Self {
             provider: provider.map_err(cannot_start)?,
             members: Members::new(host.clone(), charter, Arc::clone(&terms)),
             host,
             terms,
-            sessions: Sessions::default(),
+            sessions,
             secret: new_secret(),
             exchanges: Queues::default(),
             has_visitors: Notify::new(),
@@ -82,9 +89,12 @@ impl Lab {
     }
 
     pub async fn run(self: Arc<Self>) {
-        self.provider.check().await;
-        self.has_visitors.notified().await;
-        self.host.handle.clone().keep_warm().await;
+        let warm_up = async {
+            self.provider.check().await;
+            self.has_visitors.notified().await;
+            self.host.handle.clone().keep_warm().await;
+        };
+        tokio::join!(warm_up, repairs::keep_repairing(&self.members));
     }
 
     fn is_https(&self) -> bool {
@@ -112,7 +122,7 @@ impl Lab {
         ([(header::SET_COOKIE, cookie)], Redirect::to(to)).into_response()
     }
 
-    fn signed(&self, headers: &HeaderMap) -> Option<Signed> {
+    fn session(&self, headers: &HeaderMap) -> Option<Session> {
         self.cookies(Cookie::Session, headers).find_map(|cookie| self.sessions.find(cookie))
     }
 
@@ -149,15 +159,27 @@ pub fn routes(lab: Arc<Lab>) -> Router {
 
 async fn to_her_pages(State(lab): State<Arc<Lab>>, request: Request) -> Response {
     let is_top = request.uri().path() == "/";
-    match lab.signed(request.headers()) {
-        Some(Signed::Member(_)) if is_top => Redirect::to("/projects").into_response(),
-        Some(Signed::Member(member)) => member.routes.clone().oneshot(request).await.into_response(),
+    match lab.session(request.headers()) {
+        Some(Session { member: Some(_), .. }) if is_top => Redirect::to("/projects").into_response(),
+        Some(Session { member: Some(member), visitor }) => {
+            if member.take_check() {
+                tokio::spawn(end_if_ended(lab, visitor.account, Arc::clone(&member)));
+            }
+            member.routes.clone().oneshot(request).await.into_response()
+        }
         _ if is_top => pages::entrance(lab.members.group(), None).into_response(),
         _ => {
             let wanted = request.uri().path_and_query().filter(|_| request.method() == Method::GET);
             let page = pages::entrance(lab.members.group(), Some(wanted.map_or("/", |it| it.as_str())));
             (StatusCode::FORBIDDEN, page).into_response()
         }
+    }
+}
+
+/// No request waits for this, since projects work while the catalog does not.
+async fn end_if_ended(lab: Arc<Lab>, account: Hash, member: Arc<Member>) {
+    if let Ok(false) = member.is_live().await {
+        lab.sessions.end_with(account, &member).await;
     }
 }
 

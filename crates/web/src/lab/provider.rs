@@ -4,19 +4,23 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::StatusCode;
+use axum::http::{Request, StatusCode, header};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use keel_proof::Hash;
+use openidconnect::OAuth2TokenResponse;
 use openidconnect::core::{
     CoreAuthPrompt, CoreAuthenticationFlow, CoreClient, CoreIdToken, CoreProviderMetadata,
 };
-use openidconnect::{AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet};
+use openidconnect::{
+    AccessToken, AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet,
+};
 use openidconnect::{EndpointSet, IssuerUrl, Nonce, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, Scope};
-use serde_json::Value;
+use serde_json::{Map, Value};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
+use super::names::plain_name;
 use super::settings::ProviderSettings;
 use crate::failure::{Failure, Result};
 use crate::fetch::{Fetcher, with_causes};
@@ -26,6 +30,14 @@ const KEPT_FOR: Duration = Duration::from_secs(300);
 
 /// The provider is asked for them no more often than this, whatever strangers do.
 const PAUSE: Duration = Duration::from_secs(2);
+
+/// With any `max_age`, a provider must say when it last authenticated her. This one asks for nothing else.
+const MAX_AGE: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// The claims from which her name is made. The first that gives one counts.
+const NAME_CLAIMS: [&str; 3] = ["preferred_username", "email", "name"];
+
+type Claims = Map<String, Value>;
 
 type Client = CoreClient<
     EndpointSet,
@@ -57,8 +69,12 @@ pub struct Attempt {
 pub struct Visitor {
     /// A hash of the issuer and of her subject there. Names and mail addresses can pass to others.
     pub account: Hash,
-    /// What she is called there.
-    pub nickname: String,
+    /// The nearest to what she is called there that a group may give.
+    pub name: Option<String>,
+    /// The second, since 1970, in which she last proved to the provider who she is. Some providers do not say.
+    pub authenticated: Option<i64>,
+    /// When the provider vouched for her.
+    pub arrived: Instant,
 }
 
 impl Provider {
@@ -82,6 +98,7 @@ impl Provider {
                 || Nonce::new(attempt.nonce),
             )
             .add_scopes(scopes.map(Scope::new))
+            .set_max_age(MAX_AGE)
             .set_pkce_challenge(challenge);
         if asks_again {
             request = request.add_prompt(CoreAuthPrompt::Login);
@@ -107,23 +124,47 @@ impl Provider {
                 token.claims(&self.client(PAUSE).await?.id_token_verifier(), &nonce).map_err(refused)?
             }
         };
-        self.require_claims_of(token)?;
+        let subject = claims.subject().as_str();
+        let mut all = claims_in(token)?;
+        // In the code flow a provider may give all other claims only at UserInfo (OpenID Connect Core, section 5.4).
+        if name_in(&all).is_none() || self.settings.require.keys().any(|name| !all.contains_key(name)) {
+            for (name, value) in self.user_info(&client, answer.access_token(), subject).await? {
+                all.entry(name).or_insert(value);
+            }
+        }
+        self.require_claims(&all)?;
         let issuer = self.settings.first_issuer.as_ref().unwrap_or(&self.settings.issuer);
-        let nickname =
-            claims.preferred_username().map(|it| it.as_str()).or(claims.email().map(|it| it.as_str()));
         Ok(Visitor {
-            account: Hash::of("keel/account/1", &(issuer, claims.subject().as_str())),
-            nickname: nickname.unwrap_or_default().chars().take(100).collect(),
+            account: Hash::of("keel/account/1", &(issuer, subject)),
+            name: name_in(&all),
+            authenticated: claims.auth_time().map(|time| time.timestamp()),
+            arrived: Instant::now(),
         })
     }
 
-    /// The token must have been verified.
-    fn require_claims_of(&self, token: &CoreIdToken) -> Result<()> {
-        let text = token.to_string();
-        let payload =
-            BASE64_URL_SAFE_NO_PAD.decode(text.split('.').nth(1).unwrap_or_default()).map_err(refused)?;
-        let claims: Value = serde_json::from_slice(&payload).map_err(refused)?;
-        match self.settings.require.iter().find(|(name, wanted)| !has_value(&claims[name], wanted)) {
+    /// It is empty only if the provider has no such endpoint. The library's own call would refuse a flaw in any claim.
+    async fn user_info(&self, client: &Client, token: &AccessToken, subject: &str) -> Result<Claims> {
+        let Some(address) = client.user_info_url() else { return Ok(Claims::new()) };
+        let request = Request::get(address.as_str())
+            .header(header::AUTHORIZATION, format!("Bearer {}", token.secret()))
+            .header(header::ACCEPT, "application/json");
+        let request = request.body(Vec::new()).map_err(refused)?;
+        let answer = self.fetcher.clone().fetch(request).await.map_err(refused)?;
+        if !answer.status().is_success() {
+            return Err(refused(io::Error::other(format!("UserInfo has answered {}", answer.status()))));
+        }
+        let claims: Claims = serde_json::from_slice(answer.body())
+            .map_err(|_| refused(io::Error::other("UserInfo must answer with plain JSON")))?;
+        if claims.get("sub").and_then(Value::as_str) != Some(subject) {
+            return Err(refused(io::Error::other("UserInfo has answered for another account")));
+        }
+        Ok(claims)
+    }
+
+    fn require_claims(&self, claims: &Claims) -> Result<()> {
+        let is_met =
+            |name: &String, wanted: &String| claims.get(name).is_some_and(|it| has_value(it, wanted));
+        match self.settings.require.iter().find(|(name, wanted)| !is_met(name, wanted)) {
             Some((name, wanted)) => {
                 let why = format!(
                     "this site is only for accounts whose {name:?} has {wanted:?}; ask whoever runs it"
@@ -167,6 +208,18 @@ impl Provider {
         Ok(CoreClient::from_provider_metadata(metadata, id, Some(secret))
             .set_redirect_uri(self.callback.clone()))
     }
+}
+
+/// The token must have been verified.
+fn claims_in(token: &CoreIdToken) -> Result<Claims> {
+    let text = token.to_string();
+    let payload =
+        BASE64_URL_SAFE_NO_PAD.decode(text.split('.').nth(1).unwrap_or_default()).map_err(refused)?;
+    serde_json::from_slice(&payload).map_err(refused)
+}
+
+fn name_in(claims: &Claims) -> Option<String> {
+    NAME_CLAIMS.iter().find_map(|claim| plain_name(claims.get(*claim)?.as_str()?))
 }
 
 fn has_value(claim: &Value, wanted: &str) -> bool {

@@ -1,8 +1,11 @@
-//! Who is signed in. Sessions are only in memory, so they end when the site stops.
+//! Who is signed in. Sessions are only in memory, so they end when the site stops. A sign-out is kept on disk.
 
 use std::collections::HashMap;
+use std::io::Write;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use keel_http::new_secret;
 use keel_proof::Hash;
@@ -14,59 +17,143 @@ use super::provider::Visitor;
 
 /// After this the provider is asked again, so an account that it has closed is shut out.
 const LIFETIME: Duration = Duration::from_secs(12 * 3600);
-const NEWCOMERS_LIFETIME: Duration = Duration::from_secs(900);
+
+/// The time for each step of signing in: at the provider, and for a newcomer at the welcome page.
+pub const STEP_LIFETIME: Duration = Duration::from_secs(900);
 
 /// A further session of one person ends her oldest.
 const MOST_EACH: usize = 16;
 
 #[derive(Clone)]
-pub enum Signed {
-    /// The site holds no key for her yet.
-    Newcomer(Visitor),
-    Member(Arc<Member>),
+pub struct Session {
+    pub visitor: Visitor,
+    /// `None` while the site holds no live key for her.
+    pub member: Option<Arc<Member>>,
 }
 
-/// By a hash of the cookie, so that the time of a lookup tells nothing of it.
+pub struct Sessions {
+    /// It has a file for each of `State::signed_out`.
+    folder: PathBuf,
+    state: Mutex<State>,
+}
+
 #[derive(Default)]
-pub struct Sessions(Mutex<HashMap<Hash, Session>>);
-
-struct Session {
-    who: Signed,
-    ends: Instant,
+struct State {
+    /// By a hash of the cookie, so that the time of a lookup tells nothing of it.
+    sessions: HashMap<Hash, Session>,
+    /// When each attempt that could still be finished was. Only an account can add one.
+    finished: HashMap<Hash, Instant>,
+    /// For each account, the last second since 1970 in which an authentication no longer counts.
+    signed_out: HashMap<Hash, i64>,
 }
 
-impl Signed {
-    pub fn account(&self) -> Hash {
-        match self {
-            Self::Newcomer(visitor) => visitor.account,
-            Self::Member(member) => member.account,
-        }
+impl Session {
+    fn ends(&self) -> Instant {
+        self.visitor.arrived + if self.member.is_some() { LIFETIME } else { STEP_LIFETIME }
+    }
+}
+
+impl State {
+    /// Whoever sits at her browser can keep the provider from dating a token, so one with no date does not count either.
+    fn counts(&self, visitor: &Visitor) -> bool {
+        self.signed_out.get(&visitor.account).is_none_or(|until| visitor.authenticated > Some(*until))
     }
 }
 
 impl Sessions {
-    /// Returns the cookie's value.
-    pub fn begin(&self, who: Signed) -> String {
-        let mut sessions = self.0.lock();
-        sessions.retain(|_, session| session.ends > Instant::now());
-        let hers = sessions.iter().filter(|(_, session)| session.who.account() == who.account());
-        let hers = Vec::from_iter(hers.map(|(id, session)| (session.ends, *id)));
+    pub fn open(folder: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(&folder)?;
+        let mut state = State::default();
+        for entry in fs::read_dir(&folder)? {
+            let entry = entry?;
+            let Some(account) = entry.file_name().to_str().and_then(|name| name.parse().ok()) else {
+                continue;
+            };
+            // A crash may have cut the file short, and the sign-out was before that.
+            let text = String::from_utf8_lossy(&fs::read(entry.path())?).into_owned();
+            let until = text.strip_suffix('\n').and_then(|second| second.parse().ok());
+            state.signed_out.insert(account, until.unwrap_or_else(this_second));
+        }
+        Ok(Self { folder, state: state.into() })
+    }
+
+    /// Returns whether this is the first time that the attempt is finished.
+    pub fn finish_attempt(&self, cookie: &str) -> bool {
+        let finished = &mut self.state.lock().finished;
+        finished.retain(|_, when| when.elapsed() <= STEP_LIFETIME);
+        finished.insert(id_of(cookie), Instant::now()).is_none()
+    }
+
+    /// Whether she has proved who she is since she last signed out.
+    pub fn counts(&self, visitor: &Visitor) -> bool {
+        self.state.lock().counts(visitor)
+    }
+
+    /// Returns the cookie's value, unless she has signed out since she was authenticated.
+    pub fn begin(&self, session: Session) -> Option<String> {
+        let mut state = self.state.lock();
+        if !state.counts(&session.visitor) {
+            return None;
+        }
+        let sessions = &mut state.sessions;
+        sessions.retain(|_, session| session.ends() > Instant::now());
+        let hers = sessions.iter().filter(|(_, it)| it.visitor.account == session.visitor.account);
+        let hers = Vec::from_iter(hers.map(|(id, session)| (session.ends(), *id)));
         if hers.len() >= MOST_EACH {
             sessions.remove(&hers.iter().min().expect("she has some").1);
         }
-        let lifetime = if matches!(who, Signed::Member(_)) { LIFETIME } else { NEWCOMERS_LIFETIME };
         let cookie = new_secret();
-        sessions.insert(id_of(&cookie), Session { who, ends: Instant::now() + lifetime });
-        cookie
+        sessions.insert(id_of(&cookie), session);
+        Some(cookie)
     }
 
-    pub fn find(&self, cookie: &str) -> Option<Signed> {
-        self.0.lock().get(&id_of(cookie)).filter(|it| it.ends > Instant::now()).map(|it| it.who.clone())
+    pub fn find(&self, cookie: &str) -> Option<Session> {
+        self.state.lock().sessions.get(&id_of(cookie)).filter(|it| it.ends() > Instant::now()).cloned()
     }
 
-    pub fn end_all_of(&self, account: Hash) {
-        self.0.lock().retain(|_, session| session.who.account() != account);
+    /// Ends all her sessions. From now on only a later authentication counts, in any browser.
+    pub async fn sign_out(&self, account: Hash) -> io::Result<()> {
+        self.end(account, |session| session.visitor.account == account, this_second()).await?;
+        // Providers count whole seconds, and her next authentication must be in a later one.
+        let rest = 1000 - chrono::Utc::now().timestamp_subsec_millis().min(999);
+        tokio::time::sleep(Duration::from_millis(rest.into())).await;
+        Ok(())
     }
+
+    /// Ends the sessions of a key that has ended. A stolen browser must not get her next key on the provider's memory.
+    pub async fn end_with(&self, account: Hash, member: &Arc<Member>) {
+        let is_its = |session: &Session| session.member.as_ref().is_some_and(|it| Arc::ptr_eq(it, member));
+        if let Err(error) = self.end(account, is_its, i64::MIN).await {
+            tracing::warn!("cannot write in {}: {error}", self.folder.display());
+        }
+    }
+
+    /// The authentications behind these sessions count no more, nor any until `second`. If the provider has dated none of
+    /// them, it would date no later one either, so nothing is noted.
+    async fn end(&self, account: Hash, is_ended: impl Fn(&Session) -> bool, second: i64) -> io::Result<()> {
+        let until = {
+            let mut state = self.state.lock();
+            let ended = state.sessions.extract_if(|_, session| is_ended(session));
+            let Some(latest) = ended.filter_map(|(_, it)| it.visitor.authenticated).max() else {
+                return Ok(());
+            };
+            let until = state.signed_out.entry(account).or_insert(latest);
+            *until = latest.max(second).max(*until);
+            *until
+        };
+        let folder = self.folder.clone();
+        let write = move || {
+            let mut file = fs::File::create(folder.join(account.to_string()))?;
+            writeln!(file, "{until}")?;
+            file.sync_all()?;
+            fs::File::open(folder)?.sync_all()
+        };
+        tokio::task::spawn_blocking(write).await?
+    }
+}
+
+pub fn this_second() -> i64 {
+    chrono::Utc::now().timestamp()
 }
 
 fn id_of(cookie: &str) -> Hash {
@@ -77,17 +164,32 @@ fn id_of(cookie: &str) -> Hash {
 mod tests {
     use super::*;
 
+    fn newcomer(byte: u8, authenticated: Option<i64>) -> Session {
+        let visitor =
+            Visitor { account: Hash([byte; 32]), name: None, authenticated, arrived: Instant::now() };
+        Session { visitor, member: None }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn sessions_end_in_time_and_one_person_has_few() {
-        let sessions = Sessions::default();
-        let begin = |byte| {
-            sessions.begin(Signed::Newcomer(Visitor { account: Hash([byte; 32]), nickname: "".into() }))
-        };
+        let folder = tempfile::tempdir().unwrap();
+        let sessions = Sessions::open(folder.path().into()).unwrap();
+        let begin = |byte| sessions.begin(newcomer(byte, None)).unwrap();
         let other = begin(0);
         let hers = Vec::from_iter((0..2 * MOST_EACH).map(|_| begin(1)));
         assert_eq!(hers.iter().filter_map(|it| sessions.find(it)).count(), MOST_EACH);
         assert!(sessions.find(&other).is_some());
-        tokio::time::advance(NEWCOMERS_LIFETIME).await;
+        tokio::time::advance(STEP_LIFETIME).await;
         assert!(sessions.find(&other).is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sign_out_shuts_nobody_out_whose_provider_gives_no_dates() {
+        let folder = tempfile::tempdir().unwrap();
+        let sessions = Sessions::open(folder.path().into()).unwrap();
+        let cookie = sessions.begin(newcomer(1, None)).unwrap();
+        sessions.sign_out(Hash([1; 32])).await.unwrap();
+        assert!(sessions.find(&cookie).is_none());
+        assert!(sessions.begin(newcomer(1, None)).is_some());
     }
 }

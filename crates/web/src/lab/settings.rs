@@ -10,7 +10,7 @@ use keel_proof::charter::Charter;
 use reqwest::Url;
 use serde::Deserialize;
 
-use crate::fetch::is_safe;
+use crate::fetch::{is_loopback, is_safe};
 
 const USUAL_QUOTA: &str = "100 GB";
 
@@ -37,6 +37,9 @@ pub struct ProviderSettings {
     /// Each of these claims must have this value, or be a list that has it.
     #[serde(default)]
     pub require: BTreeMap<String, String>,
+    /// Says that `require` is empty on purpose, so that every account at the provider can enrol.
+    #[serde(default)]
+    pub admit_every_account: bool,
 }
 
 #[derive(Deserialize)]
@@ -60,7 +63,17 @@ impl LabSettings {
         if address.path() != "/" || address.query().is_some() {
             return Err(io::Error::other("the address must have no path"));
         }
-        safe_url("issuer", &written.provider.issuer)?;
+        let issuer = safe_url("issuer", &written.provider.issuer)?;
+        // No browser on another machine can reach a provider on loopback.
+        if written.provider.require.is_empty()
+            && !written.provider.admit_every_account
+            && !is_loopback(&issuer)
+        {
+            return Err(io::Error::other(
+                "say who may enrol: under [provider], give the claims that an account needs, as in `require = { groups = \
+                 \"ocean-lab\" }`, or else `admit_every_account = true`",
+            ));
+        }
         let quota = written.quota.as_deref().unwrap_or(USUAL_QUOTA).parse::<ByteSize>();
         Ok(Self {
             address: Some(address.origin().ascii_serialization()),
@@ -81,4 +94,28 @@ fn safe_url(what: &str, text: &str) -> io::Result<Url> {
 fn read_charter(file: &Path) -> io::Result<Charter> {
     let charter = fs::read(file).and_then(|text| Charter::from_text(&text).map_err(io::Error::other));
     charter.map_err(|why| io::Error::other(format!("the charter {}: {why}", file.display())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_site_does_not_start_until_its_settings_say_who_may_enrol() {
+        let folder = tempfile::tempdir().unwrap();
+        let complaint = |more: &str| {
+            let file = folder.path().join("site.toml");
+            let site = "address = 'https://lab.example'\ncharter = 'none'";
+            let provider = "issuer = 'https://uni.example'\nclient_id = 'a'\nclient_secret = 'b'";
+            fs::write(&file, format!("{site}\n[provider]\n{provider}\n{more}")).unwrap();
+            LabSettings::read(&file).err().unwrap().to_string()
+        };
+        for silent in ["", "require = {}", "admit_every_account = false"] {
+            assert!(complaint(silent).starts_with("say who may enrol"), "{silent}");
+        }
+        // The charter is read last.
+        for clear in ["require = { groups = 'lab' }", "admit_every_account = true"] {
+            assert!(complaint(clear).starts_with("the charter"), "{clear}");
+        }
+    }
 }

@@ -11,9 +11,9 @@ use keel_http::{Peer, new_secret};
 use keel_proof::Document;
 use serde::Deserialize;
 
-use super::members::Way;
+use super::members::{Offer, Way};
 use super::provider::{Attempt, Visitor};
-use super::sessions::Signed;
+use super::sessions::{STEP_LIFETIME, Session, this_second};
 use super::{Cookie, Lab};
 use crate::credentials::is_same;
 use crate::failure::{Failure, Result};
@@ -44,6 +44,31 @@ pub struct Choice {
     invitation: Option<String>,
 }
 
+/// What the cookie of an attempt says. The attempt's secrets come from the whole cookie, so nobody can change it.
+struct Begun {
+    /// The second since 1970.
+    at: i64,
+    /// Whether the provider was told not to go by its memory.
+    asks_again: bool,
+    next: String,
+}
+
+impl Begun {
+    fn to_cookie(&self) -> String {
+        format!("{}.{}.{}.{}", new_secret(), self.at, self.asks_again, hex::encode(&self.next))
+    }
+
+    fn from_cookie(cookie: &str) -> Option<Self> {
+        let [_, at, asks_again, next] = Vec::from_iter(cookie.split('.'))[..] else { return None };
+        let next = String::from_utf8(hex::decode(next).ok()?).ok()?;
+        Some(Self { at: at.parse().ok()?, asks_again: asks_again.parse().ok()?, next })
+    }
+
+    fn is_recent(&self) -> bool {
+        this_second().abs_diff(self.at) < STEP_LIFETIME.as_secs()
+    }
+}
+
 impl Lab {
     fn attempt(&self, cookie: &str) -> Attempt {
         let [state, nonce, verifier] =
@@ -51,17 +76,28 @@ impl Lab {
         Attempt { state, nonce, verifier }
     }
 
+    async fn send_to_provider(&self, next: &str, asks_again: bool) -> Result<Response> {
+        let cookie = Begun { at: this_second(), asks_again, next: next.into() }.to_cookie();
+        let provider = self.provider.address_for(self.attempt(&cookie), asks_again).await?;
+        Ok(self.redirect(&provider, Cookie::Attempt, &cookie))
+    }
+
     fn newcomer(&self, headers: &HeaderMap) -> Option<Visitor> {
-        if let Some(Signed::Newcomer(visitor)) = self.signed(headers) { Some(visitor) } else { None }
+        self.session(headers).filter(|session| session.member.is_none()).map(|session| session.visitor)
     }
 
     async fn let_in(&self, visitor: Visitor, way: Way, next: &str) -> Result<Response> {
         self.has_visitors.notify_one();
-        let (who, next) = match self.members.admit(&visitor, way).await? {
-            Some(member) => (Signed::Member(member), next.to_owned()),
-            None => (Signed::Newcomer(visitor), pages::join_address(next)),
-        };
-        Ok(self.redirect(&format!("{}{next}", self.address()), Cookie::Session, &self.sessions.begin(who)))
+        let account = visitor.account;
+        let member = self
+            .members
+            .admit(&visitor, way, |ended| async move { self.sessions.end_with(account, &ended).await })
+            .await?;
+        let page = if member.is_some() { next.to_owned() } else { pages::join_address(next) };
+        match self.sessions.begin(Session { visitor, member }) {
+            Some(cookie) => Ok(self.redirect(&format!("{}{page}", self.address()), Cookie::Session, &cookie)),
+            None => self.send_to_provider(next, true).await,
+        }
     }
 }
 
@@ -76,13 +112,12 @@ pub async fn begin(
     Query(wanted): Query<Wanted>,
     headers: HeaderMap,
 ) -> Result<Response> {
-    let cookie = format!("{}.{}", new_secret(), hex::encode(own_page(&wanted.next)));
     let has_signed_out = lab.cookies(Cookie::Session, &headers).any(|it| it == SIGNED_OUT);
-    let provider = lab.provider.address_for(lab.attempt(&cookie), has_signed_out).await?;
-    Ok(lab.redirect(&provider, Cookie::Attempt, &cookie))
+    lab.send_to_provider(own_page(&wanted.next), has_signed_out).await
 }
 
-/// Only the browser that began an attempt can finish it, so nobody can sign another in as himself.
+/// Only the browser that began an attempt can finish it, so nobody can sign another in as himself. It works once, so
+/// the provider's address in her browser's history is of no use.
 pub async fn finish(
     State(lab): State<Arc<Lab>>,
     Extension(peer): Extension<Peer>,
@@ -91,15 +126,29 @@ pub async fn finish(
 ) -> Result<Response> {
     let cookie =
         lab.cookies(Cookie::Attempt, &headers).find(|it| is_same(&returned.state, &lab.attempt(it).state));
-    let Some((cookie, code)) = cookie.zip(returned.code) else {
-        let why = "that sign-in was cancelled, or was not the last one begun in this browser; start again";
-        return Err(Failure::new(StatusCode::FORBIDDEN, why));
+    let begun = cookie.and_then(Begun::from_cookie).filter(Begun::is_recent);
+    let (Some(cookie), Some(begun), Some(code)) = (cookie, begun, returned.code) else {
+        return Err(start_again(
+            "was cancelled, took too long, or was not the last one begun in this browser",
+        ));
     };
-    let turn = lab.exchanges.turn_of(peer).await;
+    let turn = lab.exchanges.turn_of(peer).await?;
     let visitor = lab.provider.visitor(lab.attempt(cookie), code).await?;
     drop(turn);
-    let next = cookie.split_once('.').and_then(|(_, next)| hex::decode(next).ok()).unwrap_or_default();
-    lab.let_in(visitor, Way::Return, own_page(&String::from_utf8_lossy(&next))).await
+    if !lab.sessions.finish_attempt(cookie) {
+        return Err(start_again("has been used"));
+    }
+    match (lab.sessions.counts(&visitor), begun.asks_again) {
+        (true, _) => lab.let_in(visitor, Way::Return, &begun.next).await,
+        (false, false) => lab.send_to_provider(&begun.next, true).await,
+        (false, true) => {
+            Err(start_again("does not show that you have proved who you are since you signed out"))
+        }
+    }
+}
+
+fn start_again(flaw: &str) -> Failure {
+    Failure::new(StatusCode::FORBIDDEN, format!("that sign-in {flaw}; start again"))
 }
 
 pub async fn offer(
@@ -108,8 +157,13 @@ pub async fn offer(
     headers: HeaderMap,
 ) -> Result<Response> {
     let Some(visitor) = lab.newcomer(&headers) else { return Ok(Redirect::to("/").into_response()) };
-    let name = lab.members.name_for(&visitor).await?;
-    Ok(pages::join(lab.members.group(), &name, own_page(&wanted.next)).into_response())
+    let _turn = lab.members.newcomers_turn(&visitor)?;
+    let next = own_page(&wanted.next);
+    let page = match lab.members.offer(&visitor).await? {
+        Offer::New(name) => pages::join(lab.members.group(), &name, next),
+        Offer::Known(name) => pages::invite_again(&name, next),
+    };
+    Ok(page.into_response())
 }
 
 /// The form may be large, so it is read only after the session.
@@ -119,7 +173,7 @@ pub async fn join(
     request: Request,
 ) -> Result<Response> {
     let Some(visitor) = lab.newcomer(request.headers()) else { return Ok(Redirect::to("/").into_response()) };
-    let _turn = lab.members.turn_to_join(&visitor)?;
+    let _turn = lab.members.newcomers_turn(&visitor)?;
     let Form(choice) = Form::<Choice>::from_request(request, &()).await.map_err(Failure::malformed)?;
     let way = match choice.invitation.map(|text| DeviceInvite::from_text(text.as_bytes())) {
         Some(Ok(invite)) => Way::Invited(invite.into()),
@@ -133,8 +187,10 @@ pub async fn join(
 
 /// Ends her session in every browser.
 pub async fn sign_out(State(lab): State<Arc<Lab>>, headers: HeaderMap) -> Response {
-    if let Some(who) = lab.signed(&headers) {
-        lab.sessions.end_all_of(who.account());
+    if let Some(session) = lab.session(&headers)
+        && let Err(error) = lab.sessions.sign_out(session.visitor.account).await
+    {
+        tracing::warn!("a sign-out holds only until the site stops, since it cannot be written: {error}");
     }
     lab.redirect("/", Cookie::Session, SIGNED_OUT)
 }

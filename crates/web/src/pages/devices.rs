@@ -43,6 +43,14 @@ pub async fn devices(State(account): State<Arc<Account>>, Query(view): Query<Vie
                 @for device in &devices { (row(&account, device, &devices)) }
             }
         }
+        form.card method="post" action=(account.links().sign_out()) {
+            h2 { "Lost a browser?" }
+            p {
+                "All your browsers use this site's one key. To end one, sign out: that ends your session in every browser. "
+                "Then look here again, and end any machine that you do not know."
+            }
+            button { "Sign out everywhere" }
+        }
         @if let Some(terms) = &account.terms {
             form.card method="post" action=(account.links().devices()) {
                 h2 { "Add a machine" }

@@ -1,5 +1,6 @@
 //! The pages of a lab's site for someone who has no session, or no key yet.
 
+use keel::printable;
 use maud::{Markup, html};
 
 use crate::document::document;
@@ -38,18 +39,39 @@ pub fn join(group: &str, name: &str, next: &str) -> Markup {
             }
             details {
                 summary { "I already use Keel" }
-                form method="post" action=(join_address(next)) {
-                    p.faint {
-                        "Run " code { "keel device invite" } " on your own machine, and choose the file that it writes. "
-                        "This site then acts as you. Never use a file that someone sent you."
-                    }
-                    label for="invitation-file" { "Your invitation" }
-                    input #invitation-file type="file" data-fills="invitation" required;
-                    input #invitation type="hidden" name="invitation";
-                    button { "Use this account" }
-                }
+                (invitation_form(next))
             }
         }
     };
     document("Welcome", html! {}, main)
+}
+
+/// For someone whose account belongs to a person that the site cannot act for by itself.
+pub fn invite_again(name: &str, next: &str) -> Markup {
+    let main = html! {
+        div.card.alone {
+            h1 { "Welcome back" }
+            p {
+                "Your account belongs to " strong { (printable(name)) } ", who has keys of her own. This site has none of "
+                "them now, so invite it again. If you have no other device left, ask the administrators."
+            }
+            (invitation_form(next))
+        }
+    };
+    document("Welcome back", html! {}, main)
+}
+
+fn invitation_form(next: &str) -> Markup {
+    html! {
+        form method="post" action=(join_address(next)) {
+            p.faint {
+                "Run " code { "keel device invite" } " on your own machine, and choose the file that it writes. "
+                "This site then acts as you. Never use a file that someone sent you."
+            }
+            label for="invitation-file" { "Your invitation" }
+            input #invitation-file type="file" data-fills="invitation" required;
+            input #invitation type="hidden" name="invitation";
+            button { "Use this account" }
+        }
+    }
 }

@@ -22,7 +22,7 @@ pub use activity::activity;
 pub use cluster::cluster;
 pub use deleted::deleted;
 pub use devices::devices;
-pub use entrance::{entrance, join, join_address};
+pub use entrance::{entrance, invite_again, join, join_address};
 pub use file::{certificate_name, file};
 pub use folder::{author, folder};
 pub use frame::{no_such_page, not_found, sign_in};

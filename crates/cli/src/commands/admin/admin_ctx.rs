@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use keel_admin::{Operator, Remote};
+use keel_client::Person;
 use keel_proof::{Directory, Order, PublicKey, RingId, ServerId};
 
 use super::keyring::Keyring;
@@ -91,12 +92,21 @@ impl AdminCtx {
         self.operator.directory()
     }
 
-    /// Resolves an enrolled user's name, or a key in hex. A device's key means its person.
-    pub async fn person(&self, name: &str) -> Result<PublicKey> {
+    /// Resolves a name or a key in hex, even of someone who has been revoked. A device's key means its person.
+    pub async fn person(&self, name: &str) -> Result<Person> {
         if name.starts_with('@') {
             return usage(format!("{name} is a group; name a person"));
         }
         Ok(self.user_ctx.user.person_named(name).await?)
+    }
+
+    /// As [`Self::person`], for giving a power. The name must be that of someone who is enrolled.
+    pub async fn enrolled(&self, name: &str) -> Result<PublicKey> {
+        let person = self.person(name).await?;
+        if person.is_revoked() {
+            self.user_ctx.user.key_named(name).await?;
+        }
+        Ok(person.key())
     }
 
     pub fn servers(&self, names: &[String]) -> Result<Vec<ServerId>> {

@@ -11,6 +11,7 @@ use keel_proof::limits::PAGE_ITEMS;
 use super::admin_ctx::AdminCtx;
 use super::words;
 use crate::commands::user::group::group_name;
+use crate::commands::user::show::printable;
 
 /// Create or change a group, such as a lab. Its managers add and remove members, and invite new users.
 #[derive(clap::Args)]
@@ -40,17 +41,25 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     };
     let mut group =
         before.clone().unwrap_or(Group { name: args.name.clone(), managers: [].into(), invitations: 0 });
+    let mut dismissed = Vec::new();
     for name in &args.dismiss {
-        let key = admin_ctx.person(name).await?;
+        let person = admin_ctx.person(name).await?;
+        let key = person.key();
+        if !person.is_revoked() {
+            dismissed.push((name, key));
+        }
         if !group.managers.remove(&key) && !has_managed(admin_ctx, &group, key).await? {
             let why = format!("{name} is not a manager of @{}; see `keel group ls`", group.name);
             return Err(Error::NotFound(why).into());
         }
     }
     for name in &args.manager {
-        group.managers.insert(admin_ctx.person(name).await?);
+        group.managers.insert(admin_ctx.enrolled(name).await?);
     }
     group.invitations = args.invitations.unwrap_or(group.invitations);
+    for (name, key) in dismissed {
+        say_what_is_left(admin_ctx, &group, name, key).await?;
+    }
     if before.as_ref() == Some(&group) {
         say!("The group's managers and invitations stay as they are.");
     } else {
@@ -66,6 +75,26 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     keel::raw::require_all_rings(admin_ctx.user_ctx.user.spread_news().await?)?;
     say!("Done. Owners can share with @{}, and its managers use `keel group`.", args.name);
     admin_ctx.user_ctx.remember()
+}
+
+/// Names the powers that a dismissal leaves to this manager.
+async fn say_what_is_left(admin_ctx: &AdminCtx, group: &Group, name: &str, key: PublicKey) -> Result<()> {
+    let user = &admin_ctx.user_ctx.user;
+    let name = printable(name);
+    let hosted = user.people_hosted_by(key).await?;
+    if hosted > 0 {
+        say!(
+            "{name} is a lab's site, and STILL ACTS AS EVERYONE who has joined it ({hosted} in all). A dismissal only stops it \
+             from enrolling more. To end the keys that it holds, run `keel admin revoke {key}`."
+        );
+    }
+    if user.is_member(group.key(), key).await? == Some(true) {
+        say!(
+            "{name} stays a member of @{0}, with all its rights, until a manager runs `keel group remove {0} {key}`.",
+            group.name
+        );
+    }
+    Ok(())
 }
 
 /// Whether the user was lately a manager of the group. A dismissal that missed a ring is run again.

@@ -123,7 +123,7 @@ impl Verdict {
 }
 
 async fn own_turn(admin_ctx: &AdminCtx, servers: &[ServerId], until: Time) -> Result<Turn> {
-    let holder = admin_ctx.person(&admin_ctx.user_ctx.user.key().to_string()).await?;
+    let holder = admin_ctx.user_ctx.user.person_of(admin_ctx.user_ctx.user.key()).await?.key();
     Ok(Turn { holder, servers: servers.iter().copied().collect(), until })
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keel_admin::Amendment;
-use keel_client::{Error, LeftBehind, Recency, tidy_name};
+use keel_client::{Ending, Error, LeftBehind, Recency, tidy_name};
 use keel_proof::catalog::{Project, Record, User};
 use keel_proof::{Document, PublicKey, RingId, Time};
 use serde_json::json;
@@ -111,7 +111,7 @@ pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
 pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
     let mut users = everyone(admin_ctx).await?;
     let key = match args.user.parse::<PublicKey>() {
-        Ok(_) => Some(admin_ctx.person(&args.user).await?),
+        Ok(_) => Some(admin_ctx.person(&args.user).await?.key()),
         Err(_) => None,
     };
     let name = if users.iter().any(|user| user.name == args.user) {
@@ -132,19 +132,9 @@ pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
         };
         users.push(User { key, name: String::new(), revoked: false });
     }
-    if users.iter().any(|user| admin_ctx.directory().administrators.keys.contains(&user.key)) {
-        return usage(
-            "that is an administrator's key, and could still give orders, so it was not revoked. First run `keel admin \
-             rotate` without it",
-        );
-    }
-    let is_nominated =
-        |user: &User| admin_ctx.directory().open_nominations().any(|it| it.nominees.keys.contains(&user.key));
-    if users.iter().any(is_nominated) {
-        return usage(
-            "an unfinished `keel admin rotate` could still make that key an administrator's, so it was not revoked. First \
-             run `keel admin rotate` without it",
-        );
+    for user in &users {
+        let person = admin_ctx.user_ctx.user.person_of(user.key).await?;
+        admin_ctx.user_ctx.user.require_no_administrator(Ending::Person(&person)).await?;
     }
     let active = users.iter().filter(|user| !user.revoked);
     let amendments = Vec::from_iter(active.map(|user| Amendment {
@@ -180,7 +170,7 @@ async fn withdraw(admin_ctx: &AdminCtx, name: &str) -> Result<bool> {
 
 pub async fn set_owner(admin_ctx: &AdminCtx, args: &SetOwner) -> Result<()> {
     let project = project_to_give(admin_ctx, &args.project).await?;
-    let person = admin_ctx.person(&args.user).await?;
+    let person = admin_ctx.enrolled(&args.user).await?;
     let owner = project.id.knows_as(person, args.user.parse().unwrap_or(person));
     if project.id.is_private()
         && !admin_ctx.user_ctx.user.devices_of(person, Recency::Fresh).await?.live.contains(&owner)
@@ -269,9 +259,12 @@ pub async fn rotate(admin_ctx: &AdminCtx, args: &Rotate) -> Result<()> {
              `--pass-over {unread}`"
         ));
     }
-    let users = everyone(admin_ctx).await?;
-    if let Some(User { key, .. }) = users.iter().find(|it| it.revoked && successors.keys.contains(&it.key)) {
-        return usage(format!("the key {key} is revoked, so nothing was changed; run this again without it"));
+    for key in &successors.keys {
+        if admin_ctx.user_ctx.user.has_ended(*key).await? {
+            return usage(format!(
+                "the key {key} is revoked or has ended, so nothing was changed; run this again without it"
+            ));
+        }
     }
     let record = Record::Administrators(successors.clone());
     say!("{}", words::record(admin_ctx.directory(), &record));

@@ -12,7 +12,6 @@ pub mod device;
 mod diff;
 mod du;
 mod elsewhere;
-mod ended_rights;
 pub mod exit;
 mod folder;
 pub mod group;

@@ -1,28 +1,28 @@
 //! Taking away again the rights that this profile has taken away or lowered, and that a recovery has given back.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use anyhow::{Context, Result};
-use keel_client::{EndedRight, Error, PlaceOfRight, Recency, User};
+use keel_client::{EndedRight, Error, PlaceOfRight, Recency, User, printable};
 use keel_proof::catalog::{Record, user_key};
 use keel_proof::group::Membership;
-use keel_proof::{Key, Op, ProjectId, Refusal};
+use keel_proof::{Document, Key, Op, ProjectId, Refusal};
 
-use super::exit::is_unavailable;
-use super::show::printable;
-use super::user_ctx::UserCtx;
-use crate::commands::files;
+use super::Report;
+use crate::Result;
+use crate::error::About;
+use crate::raw::{Handle, require_all_rings};
 
 /// One that fails holds up no other, and a project or group that is unavailable is waited for only once.
-pub async fn end_again(user_ctx: &UserCtx) -> Result<()> {
-    let user = &user_ctx.user;
-    let mut result = Ok(());
+pub async fn end_again(handle: &Handle, report: Report<'_>) -> Result<()> {
+    let user = &handle.user;
+    let mut failures: Vec<crate::Error> = Vec::new();
     let mut notes = Vec::new();
-    for path in files_in(&EndedRight::folder_in(user_ctx.profile.folder()))? {
-        match files::read::<EndedRight>(&path) {
+    let folder = EndedRight::folder_in(handle.profile.folder());
+    for path in files_in(&folder).map_err(cannot_read(&folder))? {
+        match fs::read(&path).and_then(|text| EndedRight::from_text(&text).map_err(io::Error::other)) {
             Ok(ended) => notes.push(ended),
-            Err(error) => result = result.and(Err(error)),
+            Err(error) => failures.push(cannot_read(&path)(error).into()),
         }
     }
     // She needs her own rights for the rest, and may have one through a group.
@@ -32,13 +32,18 @@ pub async fn end_again(user_ctx: &UserCtx) -> Result<()> {
         if unavailable.contains(&ended.place) {
             continue;
         }
-        let repeated = repeat(&ended, user).await;
-        if repeated.as_ref().is_err_and(is_unavailable) {
-            unavailable.push(ended.place);
+        if let Err(failure) = repeat(&ended, user, report).await {
+            if failure.may_pass() {
+                unavailable.push(ended.place);
+            }
+            failures.push(failure);
         }
-        result = result.and(repeated);
     }
-    result
+    super::first_of(failures)
+}
+
+fn cannot_read(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    Error::io(format!("cannot read {}", path.display()))
 }
 
 fn is_herself(ended: &EndedRight, user: &User) -> bool {
@@ -50,25 +55,25 @@ fn is_herself(ended: &EndedRight, user: &User) -> bool {
 }
 
 /// Adds the profile's own device again, if a recovery of the catalog has lost it within its invitation's hour.
-pub async fn add_device_again(user_ctx: &UserCtx) -> Result<()> {
-    let Some(device) = user_ctx.profile.device() else { return Ok(()) };
-    if user_ctx.user.device(device.key(), Recency::Fresh).await?.is_none() {
+pub async fn add_device_again(handle: &Handle, report: Report<'_>) -> Result<()> {
+    let Some(device) = handle.profile.device() else { return Ok(()) };
+    if handle.user.device(device.key(), Recency::Fresh).await?.is_none() {
         let advice = "add it again, with a new `keel device invite` and `keel login --device`, and then run this again";
-        keel::raw::require_all_rings(user_ctx.user.add_device(device).await.context(advice)?)?;
-        eprintln!("a recovery had lost this device; it is one of yours again");
+        require_all_rings(handle.user.add_device(device).await.about(advice)?)?;
+        report("a recovery had lost this device; it is one of yours again".into());
     }
     Ok(())
 }
 
 /// For a device or a person that this profile has ended.
-async fn end_keys_again(ended: &EndedRight, user: &User) -> Result<()> {
+async fn end_keys_again(ended: &EndedRight, user: &User, report: Report<'_>) -> Result<()> {
     let key = ended.member;
     let missed = if ended.place == PlaceOfRight::Cluster {
         let record = user.record(user_key(&key), Recency::Fresh).await?;
         if !matches!(record, Some(Record::User(person)) if !person.revoked) {
             return Ok(());
         }
-        user.end_person(key).await
+        user.end_person(&user.person_of(key).await?).await
     } else {
         let is_live = user.devices_of(user.person(), Recency::Fresh).await?.live.contains(&key);
         // If the catalog has lost the device too, it could add itself again.
@@ -78,16 +83,18 @@ async fn end_keys_again(ended: &EndedRight, user: &User) -> Result<()> {
         user.end_device(key).await
     };
     match missed {
-        Err(Error::Refused(Refusal::Denied | Refusal::Invalid)) => pass_on(ended, user, "has").await,
+        Err(Error::Refused(Refusal::Denied | Refusal::Invalid) | Error::NotEnrolled) => {
+            pass_on(ended, user, "has", report).await
+        }
         missed => {
-            keel::raw::require_all_rings(missed?)?;
-            eprintln!("a recovery had lost the end of key {key:.8}; it is ended again");
+            require_all_rings(missed?)?;
+            report(format!("a recovery had lost the end of key {key:.8}; it is ended again"));
         }
     }
     Ok(())
 }
 
-fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
+fn files_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     if folder.try_exists()? {
         for file in fs::read_dir(folder)? {
@@ -99,7 +106,7 @@ fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
 }
 
 /// For a change that this profile can no longer make.
-async fn pass_on(ended: &EndedRight, user: &User, has: &str) {
+async fn pass_on(ended: &EndedRight, user: &User, has: &str, report: Report<'_>) {
     let who = &user.identities([ended.member]).await[&ended.member];
     let (place, keeper) = match ended.place {
         PlaceOfRight::Group(group) => (user.identities([group]).await[&group].to_string(), "a manager"),
@@ -109,15 +116,15 @@ async fn pass_on(ended: &EndedRight, user: &User, has: &str) {
             (known.map_or("a project".into(), |it| format!("keel://{}", printable(&it.name))), "an owner")
         }
     };
-    eprintln!(
+    report(format!(
         "{who} {has} a right in {place} beyond what you last left her. Someone may have given it since, or a recovery may \
          have lost your change. You can no longer change it, so tell {keeper}"
-    );
+    ));
 }
 
-async fn repeat(ended: &EndedRight, user: &User) -> Result<()> {
+async fn repeat(ended: &EndedRight, user: &User, report: Report<'_>) -> Result<()> {
     let (project, op, is_back) = match ended.place {
-        PlaceOfRight::OwnDevices | PlaceOfRight::Cluster => return end_keys_again(ended, user).await,
+        PlaceOfRight::OwnDevices | PlaceOfRight::Cluster => return end_keys_again(ended, user, report).await,
         PlaceOfRight::Group(group) => {
             let op = Op::SetMember(Membership { group, user: ended.member, is_member: false });
             (ProjectId::CATALOG, op, user.is_member(group, ended.member).await? == Some(true))
@@ -125,12 +132,12 @@ async fn repeat(ended: &EndedRight, user: &User) -> Result<()> {
         PlaceOfRight::Project(project) => {
             let is_back = match user.lasting_right_of(project, ended.member).await {
                 Err(Error::Denied) if ended.right.is_none() && !is_herself(ended, user) => {
-                    pass_on(ended, user, "may have").await;
+                    pass_on(ended, user, "may have", report).await;
                     false
                 }
                 // She is no owner now, and must say what she knows before an owner confirms the members.
                 Err(Error::Refused(Refusal::Unconfirmed)) if !is_herself(ended, user) => {
-                    pass_on(ended, user, "may have").await;
+                    pass_on(ended, user, "may have", report).await;
                     false
                 }
                 Err(Error::NotFound(_) | Error::Denied | Error::Refused(Refusal::Unconfirmed)) => false,
@@ -146,16 +153,16 @@ async fn repeat(ended: &EndedRight, user: &User) -> Result<()> {
     match user.submit(&update).await.and_then(|outcome| outcome.saved()) {
         Err(Error::Refused(Refusal::Overtaken)) => return Ok(()),
         Err(Error::Denied | Error::Refused(Refusal::Denied | Refusal::Invalid)) => {
-            pass_on(ended, user, "has").await;
+            pass_on(ended, user, "has", report).await;
             return Ok(());
         }
         saved => saved?,
     };
     match ended.place {
         PlaceOfRight::Project(_) => user.await_rings(project).await?,
-        _ => keel::raw::require_all_rings(user.spread_news().await?)?,
+        _ => require_all_rings(user.spread_news().await?)?,
     }
     let who = &user.identities([ended.member]).await[&ended.member];
-    eprintln!("a recovery had given {who} back a right that you took away; it is taken away again");
+    report(format!("a recovery had given {who} back a right that you took away; it is taken away again"));
     Ok(())
 }
