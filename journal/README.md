@@ -105,6 +105,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [A person's devices](devices.md): keys that prove whose they are, and what a recovery does to them
 - [Grants](grants.md): rights that end, one folder for a guest whose answers are countersigned, and links
 - [A lab's site](a-labs-site.md): signing in, links in a browser, and 300 people at once
+- [Whose a key, a name or an account is](whose-a-key-is.md): ties in the catalog, a sign-out that holds, and a site that repeats lost removals
 - [The catalog's guests](the-catalogs-guests.md): what a key that is not enrolled may learn, and proofs that show no neighbours
 - [Rights that end](rights-that-end.md): a recovery key that can only add an owner, and a new key after a revocation
 - [Private projects](private-projects.md): keys that no server vouches for, and the attack on the design

@@ -798,6 +798,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [LK9](LK9.md): a guest's move between rings left a symbolic link behind
 - [LK10](LK10.md): a guest's mount took `ln -s`, and then saved nothing
 - [LK11](LK11.md): after a pass that was held back, a guest's `sync` replaced a colleague's file
+- [LM1](LM1.md): by default, every account at the provider could enrol
 - [LR1](LR1.md): a bulk delete said "not saved", and deleted
 - [LS1](LS1.md): `numpy.savetxt` could not write to a binary file
 - [LS2](LS2.md): `keel cp -` with a closed input saved an empty file
@@ -1001,6 +1002,19 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [RA1](RA1.md): an overloaded ring's leader changes every few seconds
 - [RC1](RC1.md): a follower that copied a state across a change of leader set its whole cache aside
 - [RC2](RC2.md): a folder that a member was killed in stayed `.unfinished` for good
+- [RG1](RG1.md): a member who had been ended got back in at the lab's site
+- [RG2](RG2.md): whoever had invited a site was a stranger at the next one
+- [RG3](RG3.md): with a provider that follows the specification, everyone was named `user`
+- [RG4](RG4.md): Back signed the next person in after a sign-out
+- [RG5](RG5.md): a device that had ended still gave orders
+- [RG6](RG6.md): the session of an ended key wrote into her next key's profile
+- [RG7](RG7.md): a site's people could not accept a loss
+- [RG8](RG8.md): a restore brought back a device that was ended at the site
+- [RG9](RG9.md): `unshare` by an ended key left the person in a private project
+- [RG10](RG10.md): `group end-devices NAME` could not be run again
+- [RG11](RG11.md): one newcomer could stall a lab's site
+- [RG12](RG12.md): a site that was dismissed still acted as everyone, and nothing said so
+- [RG13](RG13.md): behind a proxy, a stranger held up every sign-in
 - [RT2](RT2.md): Python, the Rust library and a race gave a file a folder's name
 - [RT3](RT3.md): the site saved a new file whose path had `..` in it
 - [RT4](RT4.md): `mv` of a list moved a folder into itself
@@ -1064,6 +1078,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [WB6](WB6.md): Delete this folder deleted a version that was saved after the folder was shown
 - [WB7](WB7.md): Share lowered a right with no question
 - [WB10](WB10.md): a stale page's move hid a colleague's save
+- [WB12](WB12.md): the page of devices had no way to end a lost browser
 - [WN1](WN1.md): an editor's save replaced a version that the mount had never opened
 - [WN1a](WN1a.md): an editor that had only written a file replaced a colleague's later version
 - [WN2](WN2.md): the next sync made the deletes that a watch had held back
