@@ -168,8 +168,7 @@ def test_a_newcomer_has_few_requests_under_way(site):
     client = Client(site)
     welcome = client.ask(client.visit_provider("ada")).to
     with ThreadPoolExecutor(8) as pool:
-        statuses = lambda: {it.status for it in pool.map(client.ask, [welcome] * 8)}
-        eventually("a refusal", lambda: 429 in statuses())
+        eventually("a refusal", lambda: 429 in {it.status for it in pool.map(client.ask, [welcome] * 8)})
     assert client.ask(welcome, {}).to == f"{site.url}/projects"
 
 
@@ -323,7 +322,7 @@ def come_back(client, asked, key, **claims):
     """Finishes the attempt for which the site has sent the browser to the address `asked`."""
     query = {name: value for name, [value] in parse_qs(urlsplit(asked).query).items()}
     now = int(time.time())
-    claims = dict(iss=asked.split("/in?")[0], aud="keel", sub="1", nonce=query["nonce"], iat=now, exp=now + 600) | claims
+    claims |= dict(iss=asked.split("/in?")[0], aud="keel", sub="1", nonce=query["nonce"], iat=now, exp=now + 600)
     signed = f"{encoded({'alg': 'EdDSA'})}.{encoded(claims)}"
     code = f"{signed}.{encoded(key.sign(signed.encode()))}"
     return client.ask("/signed-in?" + urlencode({"state": query["state"], "code": code}))
