@@ -23,6 +23,9 @@ So wrong clocks ([AD4](bugs/AD4.md)), an unfinished recovery ([AD6](bugs/AD6.md)
 | A repair that does not come | Report a seat that has outlasted `--replace-after` | Only the catalog's balancer knows since when a server is silent, and the operator would learn it an hour late. |
 | | **Report at once that no primary could take the seat, and why** | Chosen. It does not see a primary that is backing off after a failure. |
 
+**A wrong guess:** that a request which changes nothing leaves nothing. Its outcome raised the floors of the operator's profile in every ring, so after a recovery `keel accept-loss` needed rings that she had never used.
+A test of recoveries caught that. The request is now sent with a copy of her floors.
+
 ## What is left
 
 The test request is no save. It has no content, and needs no right, so it shows nothing of one project's quota or of uploads.

@@ -184,8 +184,8 @@ impl Transport for Remote {
 
     async fn is_decided(&self, key: Key, op: Op) -> bool {
         let Ok(request) = self.user.prepare(key, op) else { return false };
-        // The user's own patience may be shorter.
-        let user = self.user.with_patience(STOPPED_AFTER);
+        // The outcome must leave no floor in the profile, whose user would later have to accept its loss.
+        let user = self.user.past_losses().with_patience(STOPPED_AFTER);
         matches!(tokio::time::timeout(STOPPED_AFTER, user.submit(&request)).await, Ok(Ok(_)))
     }
 
