@@ -14,7 +14,9 @@ use keel_machine::{Branch, Context, Disk, Recovered, Snapshot, TcpFeedback, Upli
 use keel_proof::catalog::{Project, Record};
 use keel_proof::removal::Progress;
 use keel_proof::state::State;
-use keel_proof::{Directory, EpochChain, Header, KeyRange, ProjectId, RingId, SecretKey, ServerId, Verifier};
+use keel_proof::{
+    Committee, Directory, EpochChain, Header, KeyRange, ProjectId, RingId, SecretKey, ServerId, Verifier,
+};
 use keel_store::Checkpoint;
 use keel_store::salvage::Remains;
 use keel_wire::admin::STALE;
@@ -31,6 +33,8 @@ pub struct Salvage {
     pub states: Vec<SalvagedState>,
     /// The rings of which the folder has something, and no state that can be proved and read.
     pub stateless: Vec<RingId>,
+    /// The rings that are left out, since a recovery has dropped the splits that made them.
+    pub displaced: Vec<RingId>,
     /// The ranges that hold no project, by a state that is as recent as any in the folder.
     pub empty: Vec<KeyRange>,
     /// The keys of every ring that the profile or the folder knows of, but the catalog.
@@ -54,6 +58,7 @@ pub struct SalvagedState {
     pub is_whole: bool,
     /// Whether the folder knows of a later state, which is damaged.
     pub is_superseded: bool,
+    epoch_chain: EpochChain,
 }
 
 impl Salvage {
@@ -79,6 +84,7 @@ impl Salvage {
         for state in proven_states(&remains, directory) {
             found.entry(state.ring).or_default().push(state);
         }
+        let displaced = drop_displaced(&mut found);
         let newest = found.values().flatten().map(|it| it.header.time).max().unwrap_or_default();
         let is_recent =
             |it: &SalvagedState| it.is_whole && !it.is_superseded && newest.since(it.header.time) <= STALE;
@@ -86,6 +92,7 @@ impl Salvage {
             remains,
             states: Vec::new(),
             stateless: Vec::new(),
+            displaced,
             empty: Vec::new(),
             all_rings: BTreeMap::new(),
             listed: BTreeSet::new(),
@@ -142,8 +149,32 @@ impl SalvagedState {
             is_certified,
             is_whole: false,
             is_superseded: false,
+            epoch_chain: epoch_chain.clone(),
         }
     }
+}
+
+/// Rule F6: drops each state of a split that this folder knows a recovery to have dropped. Returns the rings that are left with
+/// none. The profile has no say, so that a folder from before the recovery still gives all that it has.
+fn drop_displaced(found: &mut BTreeMap<RingId, Vec<SalvagedState>>) -> Vec<RingId> {
+    let mut later = Vec::new();
+    for it in found.values().flatten() {
+        later.extend(it.epoch_chain.committees().iter().map(|committee| Committee::clone(committee)));
+        if it.ring == RingId::CATALOG {
+            later.extend(it.state.layout().into_iter().flatten().filter_map(|record| match record {
+                Record::Announcement(announcement) => Some(announcement.committee),
+                _ => None,
+            }));
+        }
+    }
+    let is_displaced = |it: &SalvagedState| {
+        it.ring != it.ring.founded()
+            && later.iter().any(|committee| committee.displaces(it.epoch_chain.committee()))
+    };
+    let emptied = found.extract_if(.., |_, states| {
+        states.extract_if(.., |it| is_displaced(it)).count() > 0 && states.is_empty()
+    });
+    emptied.map(|(ring, _)| ring).collect()
 }
 
 /// Those of the vote log, of the checkpoints, and of the certificates among the nodes.
@@ -255,18 +286,36 @@ fn erased_in_catalog(catalog: &SalvagedState) -> impl Iterator<Item = ProjectId>
     })
 }
 
-/// A name that several projects have had is followed by the id.
-fn names_of(projects: Vec<Project>) -> BTreeMap<ProjectId, String> {
-    let mut ids = BTreeMap::<String, Vec<ProjectId>>::new();
-    for project in projects {
-        ids.entry(project.name).or_default().push(project.id);
+/// Each project's latest name. One that several projects have is followed by the id.
+fn names_of(mut projects: Vec<Project>) -> BTreeMap<ProjectId, String> {
+    // Only a restoration renames a project.
+    projects.sort_by_key(|project| project.restored.as_ref().map(|it| it.closed_in));
+    let latest = BTreeMap::from_iter(projects.into_iter().map(|project| (project.id, project.name)));
+    let mut holders = BTreeMap::<&str, usize>::new();
+    for name in latest.values() {
+        *holders.entry(name).or_default() += 1;
     }
-    let mut names = BTreeMap::new();
-    for (name, ids) in ids {
-        let is_shared = ids.iter().any(|id| *id != ids[0]);
-        names.extend(
-            ids.iter().map(|id| (*id, if is_shared { format!("{name}~{id}") } else { name.clone() })),
-        );
+    let shown = |(id, name): (&ProjectId, &String)| match holders.get(name.as_str()) {
+        Some(1) => (*id, name.clone()),
+        _ => (*id, format!("{name}~{:x}", id.0)),
+    };
+    latest.iter().map(shown).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::catalog::Restoration;
+    use keel_proof::{PublicKey, SiteId};
+
+    use super::*;
+
+    #[test]
+    fn a_project_is_known_by_its_latest_name() {
+        let reef = |salt| Project::new(RingId(1), "reef", SiteId(0), 1, PublicKey([1; 32]), salt);
+        let restored = Some(Restoration { first_name: "reef".into(), closed_in: 0 });
+        let names = names_of(vec![Project { name: "atoll".into(), restored, ..reef(1) }, reef(1), reef(2)]);
+        assert_eq!([&names[&reef(1).id], &names[&reef(2).id]], ["atoll", "reef"]);
+        let names = names_of(vec![reef(1), reef(2)]);
+        assert_eq!(names[&reef(2).id], format!("reef~{:x}", reef(2).id.0));
     }
-    names
 }

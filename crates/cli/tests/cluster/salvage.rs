@@ -7,6 +7,7 @@ use std::process::Command;
 use rustix::process::Signal;
 
 use crate::harness::{eventually, fails, succeeds};
+use crate::set_aside::has_set_aside;
 use crate::site_by_site::Installation;
 
 /// The hash, the name and the time of change of everything in the folder.
@@ -153,6 +154,31 @@ fn a_folder_that_lacks_a_project_of_the_catalog_names_it_and_fails() {
         salvaged.status.code() == Some(1) && exported > 0 && exported + lacking == 4,
         "{salvaged:?}, {said}"
     );
+}
+
+#[test]
+fn f6_a_folder_gives_nothing_of_a_split_that_a_recovery_has_dropped() {
+    let (mut cluster, lost) = (with_a_project(), ["a-1", "b-1", "c-1"]);
+    cluster.add(&["a-2", "b-2", "c-2"]);
+    cluster.stop("d-1", Signal::KILL);
+    succeeds(&mut cluster.order(&["split", "--at", "p/m"]));
+    save(&cluster, "keel://p/unsure", "dropped");
+    lost.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster.start("d-1");
+    succeeds(&mut cluster.order(&["recover", "--lost", &lost.join(",")]));
+    for person in ["ann", "una"] {
+        succeeds(&mut cluster.keel(person, &["accept-loss"]));
+    }
+    lost.iter().for_each(|name| cluster.start(name));
+    eventually("a-1 has heard of the recovery", || has_set_aside(&cluster, "a-1", "dropped"));
+    save(&cluster, "keel://p/survey", "true");
+    eventually("a-1 has its seats back", || {
+        cluster.order(&["drain", "a-2"]).output().unwrap().status.success()
+    });
+    cluster.stop("a-1", Signal::TERM);
+    succeeds(&mut cluster.admin(&["salvage", "a-1"]));
+    let latest = fs::read_dir(cluster.path("salvaged/latest/p")).unwrap();
+    assert_eq!(Vec::from_iter(latest.map(|it| it.unwrap().file_name())), ["survey"]);
 }
 
 /// Changes one byte wherever this text is in the folder's files.

@@ -46,6 +46,9 @@ pub fn run(args: &Args) -> Result<()> {
     for ring in &salvage.stateless {
         note!("keel: no state of ring {ring} in this folder can be proved and read");
     }
+    for ring in &salvage.displaced {
+        note!("keel: ring {ring} is left out, since a recovery dropped it; see data/set-aside for its saves");
+    }
     let gaps = gaps(&salvage, &ranges);
     gaps.iter().for_each(|gap| note!("keel: this folder lacks {gap}"));
     let Counts { latest, older, lacking } =
