@@ -1,7 +1,7 @@
 # Placing by load
 
 **Decided:** a cluster that is founded with several groups balances from the start. One group fills before the next, rings move whole, and a busy ring splits where its updates fall, at one character.
-**Status:** holds. It replaces the moves of single seats in [balancing without an operator](balancing-without-an-operator.md). **Code:** `execution/src/balance/`, `execution/src/split.rs`, `proof/src/cluster/founding.rs`.
+**Status:** holds, but a project is now cut [only with leave](splits-with-leave.md). It replaces the moves of single seats in [balancing without an operator](balancing-without-an-operator.md). **Code:** `execution/src/balance/`, `execution/src/split.rs`, `proof/src/cluster/founding.rs`.
 
 **The problem.** A new cluster never balanced, and hashed its projects over all groups. Each group in use pays for its own ticks, syncs and blocks, so a light load took 1.7 times the cores on 32 primaries as on 8.
 With a policy, a hot project split only if its names could be shown, after 70 s, and its seats then moved one by one and mixed the groups.

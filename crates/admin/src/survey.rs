@@ -353,7 +353,7 @@ impl RingSurvey {
         self.certificate().is_some_and(|certificate| certificate.header.epoch == self.committee().epoch)
     }
 
-    /// The total size of the ring's versions, as the median of its members' reports. 0 if no member has counted
+    /// What the ring's projects use, as the median of its members' reports. 0 if no member has counted
     /// yet.
     pub fn bytes(&self) -> u64 {
         let counted = self.committee().servers().filter_map(|server| self.seats.get(&server)?.inventory);

@@ -84,7 +84,7 @@ pub fn policy(directory: &Directory, Policy { paused, limits, except, .. }: &Pol
     });
     let cut = match limits.split_by_name {
         true => "even inside any project, which shows everyone the start of one of its files' names",
-        false => "and inside a project's folders only if its owners allow that",
+        false => "and inside a project only if its owners allow that",
     };
     let except = match excepted(directory, except.iter().copied()) {
         names if names.is_empty() => names,
@@ -122,7 +122,7 @@ pub fn decision(directory: &Directory, Decision { change, reason, load, status, 
         Status::Open => "under way",
         Status::Done => "done",
         Status::Abandoned if matches!(change, Change::Split(_)) => {
-            "abandoned; a cut inside a project's folders needs `--split-by-name`, from its owners or in the policy"
+            "abandoned; a cut inside a project needs `--split-by-name yes`, from its owners or in the policy"
         }
         Status::Abandoned => "abandoned",
     };

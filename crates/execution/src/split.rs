@@ -3,11 +3,16 @@
 //! The split is a handover with two successors, which begin with the same state. So both halves carry on the ring's
 //! height, outcomes and rights.
 
+use std::collections::BTreeSet;
+
 use keel_proof::balance::Reason;
 use keel_proof::map::MissingNode;
-use keel_proof::state::Note;
-use keel_proof::{Command, Key, KeyRange, ProvenOrder, Refusal, Request, RingId, Ruleset, Split};
+use keel_proof::state::{Note, State};
+use keel_proof::{
+    Command, Header, Key, KeyRange, ProjectId, ProvenOrder, Refusal, Request, RingId, Ruleset, Split, View,
+};
 
+use crate::Rules;
 use crate::execution::{Execution, Step, require};
 
 /// How many map entries of the other half are dropped at a time, which is a few milliseconds of work.
@@ -19,6 +24,24 @@ const SAMPLES: usize = 96;
 
 /// A split that would leave one half with less than one in so many of the updates relieves nobody.
 const LEAST_SHARE_ONE_IN: usize = 6;
+
+impl Rules {
+    /// Rule S6: whether an honest member may ask for this split, after `parent`. Ruleset 3 would obey some that cut a
+    /// project with no leave, so those wait for the next.
+    pub fn may_ask_to_split(
+        &self,
+        parent: &Header,
+        state: &State,
+        split: &Split,
+        order: &ProvenOrder,
+    ) -> bool {
+        if self.committee.ruleset != Ruleset::V3 || split.at.is_some() {
+            return true;
+        }
+        let execution = Execution::resume(self, parent, state.change(), View(0), parent.time);
+        execution.is_ok_and(|it| it.may_cut_without_leave(split, order) == Ok(false))
+    }
+}
 
 impl Execution {
     pub(crate) fn split(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
@@ -56,31 +79,83 @@ impl Execution {
         self.state.set_note(Note::Updates, &samples)
     }
 
-    /// Rule S6. Everyone can read a ring's range, so a boundary of more than one character needs leave to show it.
-    fn choose_boundary(&self, split: &Split, proven_order: &ProvenOrder) -> Result<Option<Key>, MissingNode> {
+    /// Rule S6: whether the policy or the project's owners let the ring cut this project.
+    fn may_cut(&self, project: ProjectId, split: &Split, order: &ProvenOrder) -> Result<bool, MissingNode> {
+        Ok(order.order.policy().map_or(split.by_name, |policy| policy.limits.split_by_name)
+            || self.ledger(project)?.settings.split_by_name)
+    }
+
+    /// Where this ring's latest updates fell, if it is to split because it is busy.
+    fn busy_keys(&self, split: &Split, proven_order: &ProvenOrder) -> Result<Vec<Key>, MissingNode> {
+        if !self.follows(Ruleset::V3) || proven_order.reason(split.ring) != Some(Reason::TooBusy) {
+            return Ok(Vec::new());
+        }
         let range = &self.rules.committee.range;
-        let reason = proven_order.reason(split.ring).filter(|_| self.follows(Ruleset::V3));
-        if reason == Some(Reason::TooBusy) {
-            let mut samples: Vec<Key> = self.state.note(Note::Updates)?.unwrap_or_default();
-            samples.retain(|key| range.contains(key) || *key == initial_of(&range.start));
-            if let Some(boundary) = middle_of(samples) {
-                return Ok(Some(boundary));
+        let mut samples: Vec<Key> = self.state.note(Note::Updates)?.unwrap_or_default();
+        samples.retain(|key| range.contains(key) || *key == initial_of(&range.start));
+        samples.sort();
+        Ok(samples)
+    }
+
+    /// The projects among these keys that may not be cut.
+    fn kept_whole(
+        &self,
+        keys: &[Key],
+        split: &Split,
+        proven_order: &ProvenOrder,
+    ) -> Result<BTreeSet<ProjectId>, MissingNode> {
+        let mut whole = BTreeSet::new();
+        for project in BTreeSet::from_iter(keys.iter().map(|key| key.project)) {
+            if !self.may_cut(project, split, proven_order)? {
+                whole.insert(project);
             }
         }
+        Ok(whole)
+    }
+
+    /// Rule S6. Ruleset 3 also cuts a project with no leave, between the first characters of two names.
+    fn choose_boundary(&self, split: &Split, proven_order: &ProvenOrder) -> Result<Option<Key>, MissingNode> {
+        let range = &self.rules.committee.range;
+        let samples = self.busy_keys(split, proven_order)?;
+        let whole = match self.follows(Ruleset::V4) {
+            true => self.kept_whole(&samples, split, proven_order)?,
+            false => BTreeSet::new(),
+        };
+        if let Some(boundary) = middle_of(samples, &whole) {
+            return Ok(Some(boundary));
+        }
         let Some(middle) = self.state.middle(range)? else { return Ok(None) };
-        let may_show =
-            proven_order.order.policy().map_or(split.by_name, |policy| policy.limits.split_by_name)
-                || self.ledger(middle.project)?.settings.split_by_name;
+        let may_show = self.may_cut(middle.project, split, proven_order)?;
         if middle.path.is_empty() || may_show || !self.follows(Ruleset::V1) {
             return Ok(Some(middle));
         }
         let between_projects = self.state.middle_between_projects(range)?;
-        if between_projects.is_some() || reason != Some(Reason::TooLarge) {
+        let cuts_without_leave = self.follows(Ruleset::V3) && !self.follows(Ruleset::V4);
+        if between_projects.is_some()
+            || !cuts_without_leave
+            || proven_order.reason(split.ring) != Some(Reason::TooLarge)
+        {
             return Ok(between_projects);
         }
         let lower = self.state.middle(&KeyRange { start: range.start.clone(), end: middle.clone() })?;
         let upper = self.state.middle(&KeyRange { start: middle.clone(), end: range.end.clone() })?;
-        Ok(middle_of(lower.iter().chain([&middle]).chain(&upper).map(initial_of).collect()))
+        Ok(middle_of(lower.iter().chain([&middle]).chain(&upper).map(initial_of).collect(), &whole))
+    }
+
+    fn may_cut_without_leave(&self, split: &Split, proven_order: &ProvenOrder) -> Result<bool, MissingNode> {
+        // The samples change before the request is executed, so any cut between two of them may be the one.
+        let samples = self.busy_keys(split, proven_order)?;
+        let whole = self.kept_whole(&samples, split, proven_order)?;
+        let mut pairs = samples.iter().zip(samples.iter().skip(1));
+        if pairs.any(|(below, above)| {
+            below != above && below.project == above.project && whole.contains(&below.project)
+        }) {
+            return Ok(true);
+        }
+        match self.choose_boundary(split, proven_order)? {
+            Some(at) if !at.path.is_empty() => Ok(!self.may_cut(at.project, split, proven_order)?),
+            _ => Ok(false),
+        }
     }
 
     /// Drops some of the map entries that lie outside the ring's range since a split. Returns whether there may be more.
@@ -102,14 +177,15 @@ fn initial_of(key: &Key) -> Key {
 }
 
 /// The boundary that divides these [initials](initial_of) most evenly. One between two projects is preferred, if it gives
-/// each half a third.
-fn middle_of(mut samples: Vec<Key>) -> Option<Key> {
+/// each half a third. None cuts a project of `whole`.
+fn middle_of(mut samples: Vec<Key>, whole: &BTreeSet<ProjectId>) -> Option<Key> {
     samples.sort();
     let count = samples.len();
     let smaller_half = |at: usize| at.min(count - at);
     let keeps_projects = |at: usize| samples[at - 1].project != samples[at].project;
     let cuts = (1..count)
-        .filter(|at| samples[at - 1] != samples[*at] && smaller_half(*at) * LEAST_SHARE_ONE_IN >= count);
+        .filter(|at| samples[at - 1] != samples[*at] && smaller_half(*at) * LEAST_SHARE_ONE_IN >= count)
+        .filter(|at| keeps_projects(*at) || !whole.contains(&samples[*at].project));
     let at =
         cuts.max_by_key(|at| (keeps_projects(*at) && smaller_half(*at) * 3 >= count, smaller_half(*at)))?;
     let (below, above) = (&samples[at - 1], &samples[at]);

@@ -206,11 +206,12 @@ pub enum Notice {
 /// See [`Event::Counted`].
 #[derive(Clone, Copy, Debug)]
 pub enum Count {
-    /// Its byte count covers the versions saved up to this height.
-    Found(Inventory, Height),
+    Found(Inventory),
     /// The last result is withdrawn until the check has been repeated. The member still `has_content` if that result lacked
     /// nothing, and only the ring's members or range have changed.
-    Withdrawn { has_content: bool },
+    Withdrawn {
+        has_content: bool,
+    },
     /// Why the member may lack content all the same, if it may.
     Shortfall(Option<keel_wire::admin::Handicap>),
 }

@@ -156,7 +156,7 @@ pub struct Inventory {
     /// The versions that were saved before this epoch have also been read back, and matched their hashes. A member
     /// does that only after another has left.
     pub read_back: Epoch,
-    /// The sizes of all versions together, with those saved since.
+    /// The sizes of all versions together. In a report it is the sum of the ring's ledgers instead.
     pub bytes: u64,
     /// The number of versions for which the member could not get every chunk.
     pub lacking: u64,

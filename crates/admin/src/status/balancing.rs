@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_client::Recency;
-use keel_proof::balance::{Policy, Status, room_to_copy};
+use keel_proof::balance::{Change, Decision, Policy, Reason, Status, room_to_copy};
 use keel_proof::{Member, Server};
 
 use super::{Judge, Severity};
@@ -40,11 +40,23 @@ impl Judge<'_> {
         };
         let now = keel_net::now();
         for decision in decisions.iter().rev() {
-            if decision.status == Status::Open || now.since(decision.time) <= LATELY {
+            if decision.status == Status::Open
+                || now.since(decision.time) <= LATELY
+                || self.still_needs(decision)
+            {
                 let text = words::decision(directory, decision);
                 self.find(Severity::Fine, true, Some(decision.change.ring()), text);
             }
         }
+    }
+
+    /// Whether this is a split that did not happen, of a ring that is as large as it was. The catalog waits ever longer
+    /// before it tries again.
+    fn still_needs(&self, decision: &Decision) -> bool {
+        let Change::Split(split) = &decision.change else { return false };
+        let is_as_large =
+            |ring: &RingSurvey| split.is_for(ring.committee()) && ring.bytes() >= decision.load.bytes;
+        decision.reason == Reason::TooLarge && self.survey.rings.get(&split.ring).is_some_and(is_as_large)
     }
 
     /// Reports each silent member that balancing will not replace, however long it stays away.

@@ -46,7 +46,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Count, Disk, Event, Instant, Part, Snapshot, Ticket, Write};
 use keel_proof::state::Bookmark;
-use keel_proof::{Block, Committee, Hash, Header, Height, RingId, Time};
+use keel_proof::{Block, Committee, Hash, Header, RingId, Time};
 use keel_wire::admin::Inventory;
 
 use crate::backfill::Backfill;
@@ -100,7 +100,7 @@ pub struct Reconciler {
     passes: VecDeque<Pass>,
     /// The results of passes. Each is reported to the consensus part once the chunks that the pass fetched are
     /// synced.
-    unsynced: BTreeMap<RingId, (Ticket, (Inventory, Height))>,
+    unsynced: BTreeMap<RingId, (Ticket, Inventory)>,
     /// The rings whose last result lacked nothing, and has not been withdrawn.
     whole: BTreeSet<RingId>,
     /// Those, and the rings whose result was withdrawn only because their members or their range changed.
@@ -255,17 +255,17 @@ impl Reconciler {
                 }
                 Progress::Whole(found) => {
                     self.marks.on_whole(ring, recheck.tally, recheck.losses);
-                    self.report(ring, (found, recheck.target.height), ctx, scrub, out);
+                    self.report(ring, found, ctx, scrub, out);
                 }
             }
         }
     }
 
-    /// Acts on the result of a check, whose byte count reaches to this height.
+    /// Acts on the result of a check.
     fn report(
         &mut self,
         ring: RingId,
-        (found, height): (Inventory, Height),
+        found: Inventory,
         ctx: &mut Ctx,
         scrub: &mut Scrub,
         out: &mut Vec<Action>,
@@ -283,7 +283,7 @@ impl Reconciler {
         if can_vouch && found.awaited() == 0 && epoch_chain.has_departure(found.read_back, found.epoch) {
             scrub.ask_to_read_back(ring, found.epoch, &epoch_chain.committee().range);
         }
-        self.unsynced.insert(ring, (ctx.local_chunks.sync(out), (found, height)));
+        self.unsynced.insert(ring, (ctx.local_chunks.sync(out), found));
     }
 
     fn rest_for(&self, tally: Tally) -> Duration {
@@ -511,15 +511,15 @@ impl Reconciler {
             self.marks.on_whole(pass.ring, pass.tally(), pass.losses);
         }
         self.rechecks.remove(&pass.ring);
-        self.report(pass.ring, (found, snapshot.certificate.header.height), ctx, scrub, out);
+        self.report(pass.ring, found, ctx, scrub, out);
     }
 
     pub fn on_synced(&mut self, synced: Ticket, out: &mut Vec<Action>) {
-        for (ring, (_, (found, height))) in self.unsynced.extract_if(.., |_, (ticket, _)| *ticket <= synced) {
+        for (ring, (_, found)) in self.unsynced.extract_if(.., |_, (ticket, _)| *ticket <= synced) {
             for rings in [&mut self.whole, &mut self.complete] {
                 _ = if found.lacking == 0 { rings.insert(ring) } else { rings.remove(&ring) };
             }
-            out.push(Action::Tell(Part::Consensus, Event::Counted(ring, Count::Found(found, height))));
+            out.push(Action::Tell(Part::Consensus, Event::Counted(ring, Count::Found(found))));
         }
     }
 

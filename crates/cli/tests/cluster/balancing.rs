@@ -77,3 +77,46 @@ fn a_server_that_is_drained_after_balancing_has_emptied_it_stays_empty() {
     let said = succeeds(&mut cluster.order(&["rebalance"]));
     assert!(said.contains("b-1 was drained, and stays empty"), "{said}");
 }
+
+#[test]
+fn s6_a_project_that_outgrows_its_ring_stays_whole_and_the_status_asks_for_leave() {
+    let mut cluster = crate::site_by_site::Installation::running();
+    cluster.add(&["a-2"]);
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    let keel = |words: &str| succeeds(&mut cluster.keel("una", &Vec::from_iter(words.split(' '))));
+    keel("login una.invite");
+    keel("project create p");
+    for folder in ["data", "results"] {
+        std::fs::create_dir_all(cluster.path("in").join(folder)).unwrap();
+        (0..20).for_each(|nth| {
+            std::fs::write(cluster.path(&format!("in/{folder}/{nth}")), [nth; 1000]).unwrap()
+        });
+    }
+    keel("cp -r in/ keel://p/");
+    succeeds(&mut cluster.order(&["balance", "set", "--period", "1s", "--larger-than", "30kB"]));
+    cluster.await_status(0, "abandoned; a cut inside a project needs `--split-by-name yes`");
+    keel("publish in/ keel://p/ --yes");
+    keel("project set p --split-by-name yes --yes");
+    eventually("it has split", || succeeds(&mut cluster.admin(&["balance", "show"])).contains("kB: done"));
+}
+
+#[test]
+fn a_rings_size_leaves_out_dropped_versions_and_what_a_growing_files_versions_share() {
+    let cluster = Cluster::start();
+    let size = || {
+        let status = cluster.keel(&["status", "--json"]).output().unwrap().stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+        let rings = status["rings"].as_array().unwrap().iter();
+        rings.map(|ring| ring["claimed"]["bytes"].as_u64().unwrap()).sum::<u64>()
+    };
+    crate::projects::Shell::new(&cluster).script(
+        "keel project create brief; keel project set brief --keep-versions 0 --yes
+         mkdir runs; seq 700000 > runs/log
+         for n in 1 2 3 4 5; do
+           head -c 1000000 /dev/urandom | keel cp - keel://brief/f --yes
+           echo $n >> runs/log; keel sync runs keel://demo/runs
+         done",
+    );
+    // The latest versions have 5.8 MB, the log's earlier ends 2.2, the dropped versions 4, and all together 29.
+    eventually("the size is 8 MB", || (7_500_000..8_500_000).contains(&size()));
+}

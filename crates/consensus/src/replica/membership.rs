@@ -11,7 +11,8 @@
 //! - M4. A member sends SYNC to each member that is silent. The ring may have replaced it while it was cut off, and
 //!   nobody sends heartbeats to a former member.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, READY_FOR, weight};
@@ -19,12 +20,13 @@ use keel_machine::{Action, Branch, Count, Dropped, Event, Instant, Part, RareEve
 use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::state::{Mark, Past};
 use keel_proof::{
-    Certificate, Entry, Hash, Header, Height, Invalid, Op, Phase, Proof, ProvenOrder, RingId, ServerId, Time,
+    Certificate, Entry, Hash, Header, Invalid, Op, Phase, Proof, ProvenOrder, RingId, ServerId, Time,
 };
 use keel_wire::admin::{Handicap, Inventory};
 use keel_wire::consensus::ToMember;
 
 use super::Replica;
+use super::size::Sizes;
 use crate::blocks::block_tree::Held;
 use crate::ctx::Ctx;
 use crate::wal::record::ReplicaRecord;
@@ -50,10 +52,6 @@ const LEAVER_LAG: Duration = Duration::from_secs(30);
 /// How often SYNC is sent for rule M4, or by a server that is not a member.
 const VISIT_SPACING: Duration = Duration::from_secs(1);
 
-/// For how many blocks the saved bytes are remembered. A count from the chunks part is one sync and two messages
-/// old when it arrives, and must be brought up to date.
-const RECENT_SAVES: usize = 256;
-
 #[derive(Default)]
 pub(super) struct Membership {
     /// The proven order that gives us a seat, for as long as a request under it may count.
@@ -65,14 +63,13 @@ pub(super) struct Membership {
     /// The sync that makes `joining` durable. A server that forgot the order in a crash could retire, and erase the
     /// key that it had offered.
     joining_sync: Ticket,
-    /// The chunks part's last check of the ring's content, plus the bytes saved since.
+    /// The chunks part's last check of the ring's content.
     pub inventory: Option<Inventory>,
     /// Whether we are known to have all of that content.
     pub has_content: bool,
     /// See [`Count::Shortfall`].
     pub shortfall: Option<Handicap>,
-    /// The bytes that each of the latest blocks with content saved, to add to the chunks part's next count.
-    recent_saves: VecDeque<(Height, u64)>,
+    pub sizes: RefCell<Sizes>,
     /// How many requests have become final since the server started.
     pub updates: u64,
     /// The same, with a heavy request counted as several small saves.
@@ -100,31 +97,7 @@ impl Membership {
     pub fn count(&mut self, held: &Held) {
         self.updates += held.executed.outcomes.len() as u64;
         self.weighed_updates += held.block.batch.entries.iter().map(in_small_saves).sum::<u64>();
-        let saved = saved_bytes(held);
-        if saved == 0 {
-            return;
-        }
-        if let Some(inventory) = &mut self.inventory {
-            inventory.bytes = inventory.bytes.saturating_add(saved);
-        }
-        if self.recent_saves.len() == RECENT_SAVES {
-            self.recent_saves.pop_front();
-        }
-        self.recent_saves.push_back((held.block.header.height, saved));
     }
-
-    /// The chunks part's count up to `height`, plus what has been saved since.
-    fn with_later_saves(&self, (counted, height): (Inventory, Height)) -> Inventory {
-        let later = self.recent_saves.iter().filter(|(at, _)| *at > height).map(|(_, bytes)| *bytes);
-        Inventory { bytes: later.fold(counted.bytes, u64::saturating_add), ..counted }
-    }
-}
-
-fn saved_bytes(held: &Held) -> u64 {
-    let entries = held.block.batch.entries.iter().zip(&held.executed.outcomes);
-    let applied = entries.filter(|(_, (_, outcome))| outcome.is_applied());
-    let contents = applied.filter_map(|(entry, _)| entry.signed.request.content());
-    contents.map(|content| content.size).fold(0, u64::saturating_add)
 }
 
 /// An entry's weight, in small saves. Content is left out, since it does not wait in memory for a checkpoint.
@@ -190,9 +163,7 @@ impl Replica {
 
     pub fn on_counted(&mut self, count: Count) {
         (self.membership.inventory, self.membership.has_content) = match count {
-            Count::Found(found, height) => {
-                (Some(self.membership.with_later_saves((found, height))), found.awaited() == 0)
-            }
+            Count::Found(found) => (Some(found), found.awaited() == 0),
             Count::Withdrawn { has_content } => (None, has_content),
             Count::Shortfall(shortfall) => return self.membership.shortfall = shortfall,
         };

@@ -38,6 +38,7 @@ mod restart;
 mod roll_call;
 mod serve_blocks;
 mod set_aside;
+mod size;
 mod split;
 mod upgrade;
 

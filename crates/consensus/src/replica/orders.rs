@@ -89,7 +89,11 @@ impl Replica {
                 }
             }
             Command::Split(split) if split.ring == self.ring() => {
-                if self.is_member() && split.applies_to(self.pbft.committee(), ctx.now.time) {
+                let last = self.blocks.last();
+                if self.is_member()
+                    && split.applies_to(self.pbft.committee(), ctx.now.time)
+                    && self.rules(ctx).may_ask_to_split(&last.header, &last.state, &split, &proven_order)
+                {
                     self.ask_for_epoch(ctx, Op::Split(Box::new(proven_order)));
                 }
             }
@@ -244,7 +248,7 @@ impl Replica {
             evidence: self.evidence.values().cloned().map(Verified::into_inner).collect(),
             view: self.pbft.view(),
             activity,
-            inventory: self.membership.inventory,
+            inventory: self.inventory_with_size(ctx),
             handicap: self.handicap(ctx),
             updates: self.membership.updates,
             is_censored: self

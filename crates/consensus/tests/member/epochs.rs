@@ -23,7 +23,7 @@ fn asks_to_join(age: Duration, lacking: u64, disk_is_stuck: bool) -> bool {
     stage.run_for(MOMENT);
     assert_eq!(stage.final_header(), Some(header.clone()));
     let inventory = Inventory { lacking, ..Inventory::default() };
-    stage.handle(Input::Event(Event::Counted(RING, keel_machine::Count::Found(inventory, header.height))));
+    stage.handle(Input::Event(Event::Counted(RING, keel_machine::Count::Found(inventory))));
     stage.run_for(Duration::from_secs(2));
     stage.noticed(RareEvent::AskedToJoin)
 }

@@ -21,7 +21,7 @@ fn a_project_that_outgrows_its_ring_spreads_over_both_primaries_of_each_site() {
     let (balancing, _) = run(&Bench::new(&format!(
         "projects = 1\nfiles = 300\nduration_s = 6\ncluster.primaries_per_site = 2
         traffic = [{{ op = 'save', per_s = 30, size = {{ median = 16 }} }}, {{ op = 'read', per_s = 60, recent = 0.5 }}]
-        {BRISK}\nring_bytes = 1000000"
+        {BRISK}\nring_bytes = 1000000\nsplit_by_name = true"
     )));
     let upper = balancing.rings.iter().find(|ring| ring.ring.contains('-')).expect("a ring has split");
     let lower =

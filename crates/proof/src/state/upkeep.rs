@@ -30,6 +30,12 @@ impl super::State {
     pub fn ledger(&self, project: ProjectId) -> Result<Ledger, MissingNode> {
         Ok(self.0.reader().get(&section(project, Part::Ledger), &[])?.unwrap_or_default())
     }
+
+    /// The first project from this one on of which the state holds anything.
+    pub fn project_from(&self, least: ProjectId) -> Result<Option<ProjectId>, MissingNode> {
+        let found = self.0.reader().section_from(&section(least, Part::Rights))?;
+        Ok(found.and_then(|(name, _)| schema::project_of(&name)))
+    }
 }
 
 impl Changes {

@@ -85,7 +85,7 @@ impl Findings {
         gauge("ring_liars", "Members proven to have signed two headers", &|seat| {
             Some(seat.evidence.len() as u64)
         });
-        gauge("ring_bytes", "The sizes of the ring's versions together", &|seat| Some(seat.inventory?.bytes));
+        gauge("ring_bytes", "What the ring's projects use", &|seat| Some(seat.inventory?.bytes));
         gauge("ring_lacking_versions", "Versions whose content this member could not get", &|seat| {
             Some(seat.inventory?.lacking)
         });

@@ -35,8 +35,8 @@ pub struct Set {
     /// The most that all kept versions may take together, or `unlimited`.
     #[arg(long, value_name = "SIZE", value_parser = typed::size_limit)]
     quota: Option<Limit>,
-    /// Let Keel spread the project over several rings when it is large or busy. Each split shows everyone in the cluster
-    /// the start of one file's name, with its folders. At first it is `no`.
+    /// Let Keel spread the project over several rings when it is large or busy. A split is for good. Changes across it are no
+    /// longer one step, and it shows everyone the start of one file's name, with its folders. At first it is `no`.
     #[arg(long, value_name = "yes|no", value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
     split_by_name: Option<bool>,
     #[command(flatten)]

@@ -14,6 +14,7 @@ pub struct Balance {
     pub at_once: Option<u32>,
     pub rest_s: Option<u32>,
     pub replace_after_s: Option<u32>,
+    pub split_by_name: Option<bool>,
 }
 
 impl Balance {
@@ -27,7 +28,7 @@ impl Balance {
             at_once: self.at_once.unwrap_or(usual.at_once),
             rest_s: self.rest_s.unwrap_or(usual.rest_s),
             replace_after_s: self.replace_after_s.or(usual.replace_after_s),
-            split_by_name: usual.split_by_name,
+            split_by_name: self.split_by_name.unwrap_or(usual.split_by_name),
         }
     }
 }
