@@ -17,8 +17,8 @@ Any secondary, ring or profile that is left does bring the revocation back. `rec
 
 ## Fix
 
-The recovery does shut out every key but the owners', until a person has [confirmed the members](../confirming-members.md). `keel admin confirm` first shows the users. A revoked owner still gets her right back, and a lost
-`private-by-default` must be ordered again: both are among the manual's limits.
+The recovery does shut out every key but the owners', until a person has [confirmed the members](../confirming-members.md). `keel admin confirm` first shows the users. A revoked owner still gets her right back, which is
+among the manual's limits. A lost `private-by-default` is [kept as a revocation is](LM3.md).
 
 ## Tests
 

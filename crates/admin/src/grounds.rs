@@ -153,11 +153,10 @@ impl Grounds {
         &self.kept[self.rotations().len()..]
     }
 
-    /// Adds the revocations among these orders, for whoever runs the recovery.
+    /// Adds the revocations and the orders on privacy among these, for whoever runs the recovery.
     pub fn add_revocations(&mut self, orders: Vec<Order>) {
         for order in orders {
-            if order.revoked().next().is_some() && order.appointed().is_none() && !self.kept.contains(&order)
-            {
+            if order.is_repeated() && order.appointed().is_none() && !self.kept.contains(&order) {
                 self.kept.push(order);
             }
         }

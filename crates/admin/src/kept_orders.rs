@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use keel_proof::catalog::User;
 use keel_proof::limits::ORDER_LIFETIME;
 use keel_proof::{Epoch, EpochChain, Hash, Order, RingId, Rotations, Time};
 use keel_wire::reply::Reply;
@@ -10,15 +9,15 @@ use keel_wire::reply::Reply;
 use crate::{Operator, Question, Transport};
 
 impl<T: Transport> Operator<T> {
-    /// Has every server that answers keep this order, if it is a revocation. One that is down gets it with the catalog.
+    /// Has every server that answers keep this order, if a recovery would repeat it.
     pub(crate) async fn leave_with_servers(&self, order: &Order) {
-        if order.revoked().next().is_some() {
+        if order.is_repeated() {
             let servers = Vec::from_iter(self.directory.servers.keys().copied());
             self.ask_each(&servers, &Question::Keep(order.clone().into())).await;
         }
     }
 
-    /// Each server's changes of administrators, and its revocations from this date on. None is verified.
+    /// Each server's changes of administrators, and its other orders from this date on. None is verified.
     pub(crate) async fn kept_by_servers(&self, date: Time) -> Vec<Vec<Order>> {
         let servers = Vec::from_iter(self.directory.servers.keys().copied());
         let asker = (self.directory.level() >= keel_proof::Ruleset::V4).then(|| self.transport.delegation());
@@ -51,9 +50,9 @@ impl<T: Transport> Operator<T> {
         rotations
     }
 
-    /// The users whom the signers' own orders revoke, and those whose revocations this catalog may have lost and some server
-    /// has kept.
-    pub async fn signed_revocations(&self, own: &[Order], catalog: &EpochChain) -> Vec<User> {
+    /// The signers' own orders, and those that this catalog may have lost and some server has kept. Each has all its
+    /// signatures, and the oldest is first.
+    pub async fn signed_orders(&self, own: &[Order], catalog: &EpochChain) -> Vec<Order> {
         let losses = losses(catalog);
         // An order applies within a day of its date.
         let earliest = losses.iter().map(|(time, _)| *time).min().unwrap_or(Time(u64::MAX));
@@ -63,13 +62,15 @@ impl<T: Transport> Operator<T> {
         let may_be_lost = |order: &&Order| {
             losses.iter().any(|(_, in_office)| known.leads_to(*in_office, order.appointment))
         };
-        let mut revoked = BTreeMap::new();
-        for order in own.iter().chain(shown.iter().filter(may_be_lost)) {
-            if order.revoked().any(|it| !revoked.contains_key(&it.key)) && known.is_signed(order) {
-                revoked.extend(order.revoked().map(|it| (it.key, it.clone())));
+        let mut signed = BTreeMap::new();
+        let kept = shown.iter().filter(|order| order.is_repeated()).filter(may_be_lost);
+        for order in own.iter().chain(kept) {
+            let place = (order.planned, order.digest());
+            if !signed.contains_key(&place) && known.is_signed(order) {
+                signed.insert(place, order.clone());
             }
         }
-        revoked.into_values().collect()
+        signed.into_values().collect()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Rule O5: the changes of administrators and the revocations that this server has seen. It shows them to a recovery, which
+//! Rule O5: the changes of administrators, revocations and orders on privacy that this server has seen. It shows them to a recovery, which
 //! may find a catalog that has lost them.
 
 use std::collections::BTreeMap;
@@ -19,10 +19,10 @@ impl KeptOrders {
         Self(orders.into_iter().map(|order| (order.digest(), order)).collect())
     }
 
-    /// Keeps this order, if it is a revocation by the administrators in office.
-    pub fn keep_revocation(&mut self, context: &Context, order: &Order, out: &mut Vec<Action>) {
+    /// Keeps this order, if a recovery would repeat it and it is by the administrators in office.
+    pub fn keep_if_repeated(&mut self, context: &Context, order: &Order, out: &mut Vec<Action>) {
         let Context { verifier, directory, .. } = context;
-        if order.revoked().next().is_some()
+        if order.is_repeated()
             && order.appointment == directory.appointment()
             && verifier.order(directory.cluster, &directory.administrators, order).is_ok()
         {
@@ -47,7 +47,7 @@ impl KeptOrders {
         changes.max_by_key(|(date, _)| *date).is_some_and(|(_, appointed)| appointed.keys.contains(key))
     }
 
-    /// The changes of administrators, and then any revocations from this date on, the latest first.
+    /// The changes of administrators, and then any other orders from this date on, the latest first.
     pub fn since(&self, directory: &Directory, date: Option<Time>) -> Vec<Order> {
         let unkept = directory.rotations.values().filter(|it| !self.0.contains_key(&it.digest()));
         let mut orders = Vec::from_iter(self.0.values().chain(unkept));

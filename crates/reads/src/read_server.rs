@@ -310,7 +310,7 @@ impl ReadServer {
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
             }
             ToReads::Keep(tag, order) => {
-                self.kept_orders.keep_revocation(&self.topology.context, order, out);
+                self.kept_orders.keep_if_repeated(&self.topology.context, order, out);
                 return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
             }
             ToReads::GetKept(tag, date) => {

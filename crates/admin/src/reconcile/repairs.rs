@@ -141,7 +141,7 @@ fn award_names(catalog: &Records, projects: &mut Projects) -> BTreeMap<String, P
 }
 
 /// The users whom some ring has revoked and the catalog has not. A stolen ring could name anyone, so no repair follows from
-/// that: see [`crate::Operator::signed_revocations`].
+/// that: see [`crate::Operator::signed_orders`].
 pub(super) fn unsigned_revocations(catalog: &Records, entries: &[&Registered]) -> BTreeSet<PublicKey> {
     let is_enrolled = |key: &PublicKey| matches!(catalog.get(&catalog::user_key(key).path), Some(Record::User(it)) if !it.revoked);
     let keys = entries.iter().filter_map(|entry| match entry {

@@ -81,6 +81,31 @@ fn a_signer_of_a_recovery_passes_back_the_revocations_that_she_has_kept() {
     assert!(users.lines().any(|line| line.contains("una") && line.contains("revoked")), "{users}");
 }
 
+#[test]
+fn a_signer_or_one_servers_file_brings_back_the_order_for_private_projects() {
+    for keeper in ["bo", "c-1"] {
+        let mut cluster = backed_up(Installation::running());
+        succeeds(&mut cluster.order(&["private-by-default", "on"]));
+        if keeper == "c-1" {
+            let kept = KeptFile::beside(&cluster.path("c-1/identity.key"));
+            eventually("it has the order", || kept.read().unwrap().len() == 1);
+            fs::copy(kept.path(), cluster.path("c-1.backup").join(KEPT)).unwrap();
+            fs::remove_file(cluster.path("bo/user.key.kept")).unwrap();
+        }
+        restore(&mut cluster);
+        fs::remove_dir_all(cluster.path("ann")).unwrap();
+        fs::rename(cluster.path("ann.backup"), cluster.path("ann")).unwrap();
+        let mut job = cluster.begin(&["recover"]);
+        while let Some(file) = job.next_file() {
+            succeeds(cluster.keel("bo", &["admin", "sign", "--yes", "--lost", "a-1,b-1,c-1,d-1"]).arg(&file));
+        }
+        let (has_succeeded, said) = cluster.finish(job, None);
+        assert!(has_succeeded, "{said}");
+        succeeds(&mut cluster.keel("una", &["accept-loss"]));
+        fails(&mut cluster.keel("una", &["project", "create", "p"]), 2, "new projects are private");
+    }
+}
+
 /// Bo has signed two revocations, and saw neither get its other signature.
 #[test]
 fn a_recovery_reopens_nothing_until_it_is_told_whether_a_signers_revocation_was_finished() {
@@ -173,6 +198,9 @@ fn a_new_threshold_must_be_a_majority_and_an_old_one_is_reported() {
     unfounded.threshold = 1;
     fs::write(unfounded.path("cluster.toml"), unfounded.file()).unwrap();
     fails(&mut unfounded.admin(&["init", "cluster.toml"]), 1, "no majority of 3");
+    let two_founders = unfounded.file().replace(&format!(", {:?}", unfounded.key_of("cy")), "");
+    fs::write(unfounded.path("cluster.toml"), two_founders).unwrap();
+    fails(&mut unfounded.admin(&["init", "cluster.toml"]), 1, "no majority of 2");
 
     let cluster = Installation::running();
     let keys = ["ann", "bo"].map(|person| cluster.key_of(person));

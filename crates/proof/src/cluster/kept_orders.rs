@@ -1,4 +1,4 @@
-//! Rule O5: the orders that end someone's power for good. Those are changes of administrators, and revocations.
+//! Rule O5: the orders that no restore may undo. Those change the administrators, revoke a user, or make new projects private.
 //!
 //! Each proves itself from the founding document on, so it does not matter who has kept it.
 
@@ -29,9 +29,20 @@ impl Order {
         })
     }
 
+    /// Whether this order says if new projects are private. One that ends that is kept too, or a recovery would undo it.
+    pub fn sets_privacy(&self) -> bool {
+        let Command::Publish(records) = &self.command else { return false };
+        records.iter().any(|(_, record)| matches!(record, Record::PrivateByDefault(_)))
+    }
+
+    /// Whether a recovery that finds this order lost gives it again.
+    pub fn is_repeated(&self) -> bool {
+        self.revoked().next().is_some() || self.sets_privacy()
+    }
+
     /// Whether signers and servers keep this order.
-    pub fn ends_a_power(&self) -> bool {
-        self.appointed().is_some() || self.revoked().next().is_some()
+    pub fn is_kept(&self) -> bool {
+        self.appointed().is_some() || self.is_repeated()
     }
 
     /// Which change of administrators this is, counted from 1.

@@ -99,14 +99,7 @@ pub fn init(args: &Files) -> Result<()> {
     let Numbered { sites, servers, voting } =
         cluster_spec.numbered(|_| sites.next().unwrap_or_default(), |_| servers.next().unwrap_or_default());
     let (name, administrators) = (cluster_spec.name.clone(), cluster_spec.administrators()?);
-    // Two founders have no majority that outlasts a lost key, and may have yet to find a third.
-    if (administrators.threshold, administrators.keys.len()) == (1, 2) {
-        say!(
-            "A threshold of 1 is no majority of 2, as `keel status` will say until you `keel admin rotate` to one."
-        );
-    } else {
-        super::cluster_spec::require_majority(&administrators)?;
-    }
+    super::cluster_spec::require_majority(&administrators)?;
     let layout = Layout { name, time: keel_net::now(), administrators, sites, servers, voting };
     let directory = Directory::new(layout.found()?)?;
     directory
@@ -367,6 +360,17 @@ fn number_after(old: &Directory, cluster_spec: &ClusterSpec) -> Numbered {
         known.or_else(|| new.find(|id| servers.insert(*id))).expect("the ids never end")
     };
     let mut numbered = cluster_spec.numbered(site, server);
+    // A machine's line keeps the key of a primary that was removed, since the others go by their places in it.
+    let is_removed = |server: &Server| {
+        let is_on_its_machine = |it: &Server| machine_of(&it.name) == machine_of(&server.name);
+        server.name.contains(NUMBER_MARK)
+            && !old.servers.contains_key(&server.id)
+            && old.departed.values().any(|it| it.identity == server.identity)
+            && old.servers.values().any(is_on_its_machine)
+    };
+    for removed in numbered.servers.extract_if(.., |server| is_removed(server)) {
+        numbered.voting.remove(&removed.id);
+    }
     for server in &mut numbered.servers {
         if let Some(known) = old.servers.get(&server.id).filter(|it| old.is_one_site(it.site, server.site)) {
             server.site = known.site;

@@ -1,5 +1,5 @@
-//! After a recovery: giving again the lost revocations that anyone has kept (rule O5), and this profile's other lost orders that
-//! protect data.
+//! After a recovery: giving again the lost revocations and orders on privacy that anyone has kept (rule O5), and this
+//! profile's other lost orders that protect data.
 //! The invitations that may have been used in the lost history are ended too.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use keel_admin::{Amendment, Operator, Remote, RingSurvey, Survey};
 use keel_client::{Pick, Recency};
 use keel_proof::catalog::{Record, User};
 use keel_proof::group::Group;
-use keel_proof::{Command, Key, ProjectId, RingId, VersionNumber};
+use keel_proof::{Command, Key, Order, ProjectId, RingId, VersionNumber};
 
 use super::admin_ctx::AdminCtx;
 use super::signing::ask;
@@ -138,9 +138,12 @@ async fn lost_orders(
 ) -> Result<Vec<Amendment>> {
     let (losses, mut lost) = (survey.losses(ProjectId::CATALOG), Vec::new());
     let Some(latest) = losses.iter().map(|it| it.start).max() else { return Ok(lost) };
-    let (user, given) = (operator.user(), admin_ctx.keyring.given()?);
-    for revoked in operator.signed_revocations(&given, &survey.rings[&RingId::CATALOG].epoch_chain).await {
-        let new = Record::User(revoked);
+    let (user, catalog) = (operator.user(), &survey.rings[&RingId::CATALOG].epoch_chain);
+    let given = operator.signed_orders(&admin_ctx.keyring.given()?, catalog).await;
+    for revoked in
+        BTreeMap::from_iter(given.iter().flat_map(Order::revoked).map(|it| (it.key, it))).into_values()
+    {
+        let new = Record::User(revoked.clone());
         let old = user.record(new.key(), Recency::Fresh).await?;
         if !is_revoked(old.as_ref()) {
             lost.push(Amendment { old, new });

@@ -37,7 +37,7 @@ impl SignerFiles {
         Ok(orders)
     }
 
-    /// Keeps those of these orders that end someone's power. Call it before they are passed on or submitted.
+    /// Keeps those of these orders that no restore may undo. Call it before they are passed on or submitted.
     pub fn keep(&self, orders: &[Order]) -> Result<()> {
         add(&self.of_profile, orders)?;
         for file in &self.of_other_keys {
@@ -66,7 +66,7 @@ impl SignerFiles {
 
 fn add(file: &KeptFile, orders: &[Order]) -> Result<()> {
     let failed = || format!("cannot write {}", file.path().display());
-    let mut new = Vec::from_iter(orders.iter().filter(|it| it.ends_a_power()));
+    let mut new = Vec::from_iter(orders.iter().filter(|it| it.is_kept()));
     if !new.is_empty() {
         let kept = file.read().with_context(failed)?;
         new.retain(|it| !kept.contains(it));
