@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use encoding_rs::UTF_8;
 use keel_chunks::Periods;
 use keel_net::{Address, Listener};
 use keel_proof::{Role, Server};
@@ -79,6 +80,16 @@ impl Default for Config {
             refill_bytes_per_second: Periods::default().refill_bytes_per_second,
         }
     }
+}
+
+/// Decodes a file of settings: UTF-8, or UTF-16 with a byte order mark.
+pub fn settings_text(file: &[u8]) -> Result<String, String> {
+    let (text, _, is_malformed) = UTF_8.decode(file);
+    if is_malformed {
+        let line = 1 + text.lines().take_while(|line| !line.contains(char::REPLACEMENT_CHARACTER)).count();
+        return Err(format!("line {line} is not in UTF-8; save the file in that encoding"));
+    }
+    Ok(text.into_owned())
 }
 
 /// Reads a number of bytes, or a size with its unit, such as "10GB".

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use keel_admin::KeptFile;
 use keel_proof::{Directory, DirectoryFile, Document, Founding, Hash, Order, SecretKey, VotingKeys};
 
-use crate::{Config, Error};
+use crate::{Config, Error, settings_text};
 
 const CONFIG: &str = "server.toml";
 const IDENTITY: &str = "identity.key";
@@ -95,7 +95,19 @@ impl Folder {
     }
 
     pub fn config(&self) -> Result<Config, Error> {
-        toml::from_slice(&self.read(CONFIG)?).map_err(|why| self.malformed(CONFIG, why))
+        let text = settings_text(&self.read(CONFIG)?).map_err(|why| self.malformed(CONFIG, why))?;
+        toml::from_str(&text).map_err(|why| self.malformed(CONFIG, why))
+    }
+
+    /// Refuses a `server.toml` with which this folder's server cannot work.
+    pub fn check_config(&self) -> Result<(), Error> {
+        let config = self.config()?;
+        let identity = self.identity()?.public();
+        let directory = self.directory()?;
+        // One that is not listed is refused for that when it starts.
+        let Some(me) = directory.servers.values().find(|it| it.identity == identity) else { return Ok(()) };
+        let address = me.address.parse().map_err(|why| self.malformed(FOUNDING, why))?;
+        config.check(me.role, &address).map_err(|why| self.malformed(CONFIG, why))
     }
 
     pub fn identity(&self) -> Result<SecretKey, Error> {

@@ -33,7 +33,7 @@ mod workers;
 mod world;
 
 pub use allocator::Recycling;
-pub use config::Config;
+pub use config::{Config, settings_text};
 pub use error::Error;
 pub use folder::Folder;
 pub use heap::Heap;

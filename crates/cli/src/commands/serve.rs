@@ -36,21 +36,26 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         std::env::set_current_dir("/")?;
     }
     let folder = Folder::new(&args.folder);
-    let numbered = (1..=super::admin::MOST_PRIMARIES).map(|number| folder.nth(number));
-    let primaries = Vec::from_iter(numbered.filter(Folder::is_created));
-    if !folder.is_created() && !primaries.is_empty() {
+    let primaries = primaries_in(&folder);
+    if !primaries.is_empty() {
         return runtime::Builder::new_current_thread().enable_all().build()?.block_on(run_all(&primaries));
     }
+    folder.check_config()?;
     let server = Server::start(&folder, Hooks::default())?;
     server.stop_on_sigterm();
     Err(server.wait().into())
 }
 
+/// The folders of a machine's several primaries. There are none in the folder of one server.
+pub fn primaries_in(folder: &Folder) -> Vec<Folder> {
+    let numbered = (1..=super::admin::MOST_PRIMARIES).map(|number| folder.nth(number));
+    numbered.filter(|it| it.is_created() && !folder.is_created()).collect()
+}
+
 /// Runs each of a machine's primaries as a process of its own, so that one's failure costs the others nothing.
 async fn run_all(primaries: &[Folder]) -> anyhow::Result<ExitCode> {
     for folder in primaries {
-        folder.config()?;
-        folder.directory()?;
+        folder.check_config()?;
     }
     try_join_all(primaries.iter().map(keep_running)).await?;
     Ok(ExitCode::SUCCESS)

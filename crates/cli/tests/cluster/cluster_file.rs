@@ -170,3 +170,23 @@ fn the_unit_names_its_folder_as_systemd_reads_it() {
     assert!(!plain.contains("BindPaths") && !plain.contains("Capabilities"), "{plain}");
     has(&typist.unit("a.example:7400", "a.example:443"), "AmbientCapabilities=CAP_NET_BIND_SERVICE");
 }
+
+#[test]
+fn a_server_refuses_to_start_with_a_setting_that_cannot_work() {
+    let cluster = crate::site_by_site::Installation::prepared();
+    crate::harness::succeeds(&mut cluster.admin(&["init", "cluster.toml"]));
+    fs::copy(cluster.path("keel-servers/a-1/founding.keel"), cluster.path("a-1/founding.keel")).unwrap();
+    let utf_16 =
+        |text: &str| Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes));
+    for (file, why) in [
+        (b"memory_bytes = 8192".to_vec(), "memory_bytes is only 8192 bytes"),
+        (utf_16("upload_minutes = 1"), "upload_minutes must be at least 10"),
+        (b"threads = 1\n# Troms\xf8".to_vec(), "line 2 is not in UTF-8"),
+    ] {
+        fs::write(cluster.path("a-1/server.toml"), file).unwrap();
+        crate::harness::fails(&mut cluster.keel("nobody", &["doctor", "a-1"]), 1, why);
+        let mut server = cluster.keel("nobody", &["serve", "--exit-with-parent", "a-1"]);
+        let (input, _open) = std::io::pipe().unwrap();
+        crate::harness::fails(server.stdin(input), 1, why);
+    }
+}

@@ -63,6 +63,12 @@ fn one_line_and_one_command_run_all_of_a_machines_primaries() {
     eventually("all is well", is_well);
     assert!(succeeds(&mut run("admin balance show")).starts_with("balance automatically"));
 
+    let targets = succeeds(&mut run("admin targets at1 --port 9100"));
+    assert!(targets.contains("127.0.0.1:9100") && targets.contains("127.0.0.1:9110"), "{targets}");
+    // A crowded machine's disk may need attention.
+    let checked = String::from_utf8(run("doctor m1").output().unwrap().stdout).unwrap();
+    assert!(checked.contains("port 127.0.0.1:7100") && checked.contains("port 127.0.0.1:9110"), "{checked}");
+
     let first = children_of(&machines[0]);
     kill_process(first[0], Signal::KILL).unwrap();
     eventually("the primary runs again, beside the other", || {
@@ -70,6 +76,10 @@ fn one_line_and_one_command_run_all_of_a_machines_primaries() {
         now.len() == 2 && now.contains(&first[1]) && !now.contains(&first[0])
     });
     eventually("all is well again", is_well);
+
+    succeeds(&mut run("admin drain m3+2 --yes"));
+    succeeds(&mut run("admin remove m3+2 --yes"));
+    succeeds(&mut run("admin add cluster.toml --yes"));
 
     kill_process(Pid::from_child(&machines[3].0), Signal::TERM).unwrap();
     assert!(machines[3].0.wait().unwrap().success());

@@ -5,20 +5,16 @@ use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use encoding_rs::UTF_8;
 use keel_net::Address;
 use keel_proof::{Administrators, PublicKey, Role, Server, ServerId, Site, SiteId, VotingKeys};
-use keel_server::Config;
+use keel_server::{Config, settings_text};
 use serde::Deserialize;
 
-use super::server_names::{NUMBER_MARK, machine_of};
+use super::server_names::{NUMBER_MARK, PORT_STEP, machine_of, nth_port};
 use super::unit;
 
 /// On one machine. With one digit, their names sort as their numbers do.
 pub const MOST_PRIMARIES: u8 = 9;
-
-/// Between the ports of a machine's primaries. The next port after a server's is often that of its metrics.
-const PORT_STEP: u16 = 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -81,20 +77,11 @@ fn usual_folder() -> String {
     "/var/lib/keel".into()
 }
 
-/// Decodes UTF-8, or UTF-16 with a byte order mark.
-fn text_of(file: &[u8]) -> Result<String> {
-    let (text, _, is_malformed) = UTF_8.decode(file);
-    if is_malformed {
-        let line = 1 + text.lines().take_while(|line| !line.contains(char::REPLACEMENT_CHARACTER)).count();
-        bail!("line {line} is not in UTF-8; save the file in that encoding");
-    }
-    Ok(text.into_owned())
-}
-
 impl ClusterSpec {
     pub fn read(file: &Path) -> Result<Self> {
         let read = || {
-            let mut cluster_spec: Self = toml::from_str(&text_of(&std::fs::read(file)?)?)?;
+            let mut cluster_spec: Self =
+                toml::from_str(&settings_text(&std::fs::read(file)?).map_err(anyhow::Error::msg)?)?;
             cluster_spec.servers = cluster_spec.servers_of_machines()?;
             cluster_spec.administrators()?;
             unit::check_folder(&cluster_spec.folder)?;
@@ -303,10 +290,10 @@ impl ClusterSpec {
 
 impl Listed<Keys> {
     fn make_nth(&mut self, number: u16) -> Result<()> {
-        self.address = with_later_port(&self.address, PORT_STEP * (number - 1))?;
+        self.address = nth_address(&self.address, number)?;
         for key in ["listen", "metrics"] {
             if let Some(toml::Value::String(address)) = self.config.get_mut(key) {
-                *address = with_later_port(address, PORT_STEP * (number - 1))?;
+                *address = nth_address(address, number)?;
             }
         }
         if let Some(toml::Value::Array(folders)) = self.config.get_mut("content_folders") {
@@ -320,10 +307,10 @@ impl Listed<Keys> {
     }
 }
 
-fn with_later_port(address: &str, by: u16) -> Result<String> {
+fn nth_address(address: &str, number: u16) -> Result<String> {
     let port = address.parse::<Address>().map_err(|why| anyhow!("{address:?} {why}"))?.port;
     let (host, _) = address.rsplit_once(':').context("an address has a port")?;
-    Ok(format!("{host}:{}", port.checked_add(by).context("a port can be at most 65535")?))
+    Ok(format!("{host}:{}", nth_port(port, number)?))
 }
 
 impl TryFrom<toml::Value> for RoundTrip {

@@ -19,6 +19,7 @@ use serde_json::json;
 
 use super::status::NEEDS_ATTENTION;
 use super::{link, words};
+use crate::commands::serve::primaries_in;
 use crate::commands::user::Options;
 use crate::commands::user::user_ctx::UserCtx;
 
@@ -62,7 +63,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
         return link::measure(address, args.each.into(), options.json).await;
     }
     let (user, mut checks) = match &args.folder {
-        Some(folder) => at_server(&Folder::new(folder))?,
+        Some(folder) => at_machine(Folder::new(folder))?,
         None => {
             let user = UserCtx::open(options)?.user.clone();
             // If no server answers, the checks below say so.
@@ -88,7 +89,18 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     Ok(ExitCode::from(if sound { 0 } else { NEEDS_ATTENTION }))
 }
 
+fn at_machine(folder: Folder) -> Result<(User, Vec<Check>)> {
+    let primaries = primaries_in(&folder);
+    let (first, others) = primaries.split_first().unwrap_or((&folder, &[]));
+    let (user, mut checks) = at_server(first)?;
+    for other in others {
+        checks.extend(at_server(other)?.1);
+    }
+    Ok((user, checks))
+}
+
 fn at_server(folder: &Folder) -> Result<(User, Vec<Check>)> {
+    folder.check_config()?;
     let (config, directory, identity) = (folder.config()?, folder.directory()?, folder.identity()?.public());
     let me = directory.servers.values().find(|server| server.identity == identity);
     let me = me.ok_or(keel_server::Error::NotListed(identity))?.clone();

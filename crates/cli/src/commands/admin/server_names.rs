@@ -1,6 +1,6 @@
 //! Servers as an administrator names them.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use keel_proof::{Directory, Server, ServerId};
 
 use crate::commands::user::exit::usage;
@@ -10,6 +10,20 @@ pub const NUMBER_MARK: &str = "+";
 
 pub fn machine_of(server: &str) -> &str {
     server.split_once(NUMBER_MARK).map_or(server, |(machine, _)| machine)
+}
+
+/// Between the ports of a machine's primaries. The next port after a server's is often that of its metrics.
+pub const PORT_STEP: u16 = 10;
+
+/// A server's number on its machine, from 1.
+pub fn number_of(server: &str) -> u16 {
+    server.split_once(NUMBER_MARK).and_then(|(_, number)| number.parse().ok()).unwrap_or(1)
+}
+
+/// The port that this primary of a machine has, where the first has `first`.
+pub fn nth_port(first: u16, number: u16) -> Result<u16> {
+    let step = PORT_STEP.saturating_mul(number.saturating_sub(1));
+    first.checked_add(step).context("a port can be at most 65535")
 }
 
 /// Resolves the names of servers. A site's or a machine's name stands for all its servers. A removed server keeps its name, and

@@ -5,6 +5,7 @@ use keel_proof::{Directory, Role, Server};
 use serde_json::{Value, json};
 
 use super::admin_ctx::AdminCtx;
+use super::server_names::{nth_port, number_of};
 use crate::commands::user::show::Line;
 
 /// Print the servers as a file of targets for Prometheus.
@@ -13,7 +14,8 @@ pub struct Args {
     /// Only these servers, or those of these sites.
     #[arg(value_name = "SERVER|SITE")]
     names: Vec<String>,
-    /// The port of the servers' `metrics` setting, which the catalog does not hold.
+    /// The port of the servers' `metrics` setting, which the catalog does not hold. A machine's later primaries have
+    /// every tenth after it.
     #[arg(long, default_value_t = 7401, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
 }
@@ -28,6 +30,7 @@ pub fn run(admin_ctx: &AdminCtx, Args { names, port }: &Args) -> Result<()> {
 fn target(directory: &Directory, server: &Server, port: u16) -> Result<Value> {
     let (host, _) =
         server.address.rsplit_once(':').with_context(|| format!("{} has no port", server.name))?;
+    let port = nth_port(port, number_of(&server.name))?;
     let role = if server.role == Role::Primary { "primary" } else { "secondary" };
     Ok(json!({
         "targets": [format!("{host}:{port}")],
