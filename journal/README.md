@@ -47,6 +47,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [Splitting a ring](splitting-a-ring.md): a handover with two successors
 - [Balancing without an operator](balancing-without-an-operator.md): who decides a move, when any server may lie about its load
 - [Placing by load](placing-by-load.md): a policy that nobody signs, one group before the next, and a boundary of one character
+- [Splits with leave](splits-with-leave.md): no project is cut unasked, and a ring's size is what its projects use
 - [Several primaries on a machine](several-primaries-on-a-machine.md): one line and one command, and a process for each
 - [Importing from the catalog](importing-from-the-catalog.md): how a ring learns of a project
 - [Giving up a key, and what a stolen ring can reach](giving-up-a-key.md): a lost vote reaches every ring, and a ring's word only that ring

@@ -81,6 +81,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 
 ## Fixed, no bug, or a limit
 
+- [AD1](AD1.md): Prometheus saw only the first primary of a machine, and reported it as all of them
+- [AD2](AD2.md): balancing never replaced a dead server in a ring with a growing file
 - [AD3](AD3.md): `salvage` exited with 0 though it had left out whole projects
 - [AD4](AD4.md): `keel status` said that all was well while wrong clocks stopped every save
 - [AD5](AD5.md): a drained server that was put back in use never replaced a dead one
@@ -88,6 +90,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [AD8](AD8.md): after the seventh site had joined, a user's next project still survived only one fault
 - [AD9](AD9.md): `keel status` said that all was well while a secondary had never served anything
 - [AG1](AG1.md): after a recovery dropped a split, the catalog's members crashed over and over
+- [AG2](AG2.md): balancing split a small ring as too large
 - [AG5](AG5.md): `project rm --erase-files` erased a colleague's later save of the same size
 - [B1](B1.md): over 64 MiB of prepared blocks with no certificate stopped a ring for good
 - [B2](B2.md): a recovery from a handover dropped what the next epoch had saved
@@ -799,6 +802,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [LK10](LK10.md): a guest's mount took `ln -s`, and then saved nothing
 - [LK11](LK11.md): after a pass that was held back, a guest's `sync` replaced a colleague's file
 - [LM1](LM1.md): by default, every account at the provider could enrol
+- [LM2](LM2.md): `admin init` took a threshold of 1 for two administrators
+- [LM3](LM3.md): a restore could undo `private-by-default`
+- [LM6](LM6.md): a default cluster split a project for good, against its owners' setting
 - [LR1](LR1.md): a bulk delete said "not saved", and deleted
 - [LS1](LS1.md): `numpy.savetxt` could not write to a binary file
 - [LS2](LS2.md): `keel cp -` with a closed input saved an empty file
@@ -968,6 +974,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PC15](PC15.md): three deletes of a watch waited for each other
 - [PC17](PC17.md): `device rm NAME` could not be run again
 - [PR4](PR4.md): a split folder's zip lacked a file that was moved during the download
+- [PR6](PR6.md): `keel serve` took settings that cannot work
 - [PR7](PR7.md): a range past the end of a file was answered with the whole file
 - [PR8](PR8.md): files from the site's zip had times that were wrong by the user's time zone
 - [PU1](PU1.md): another mount saw a job's marker before the output that was closed first
@@ -1050,6 +1057,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TL1](TL1.md): `git clone` within a mount always failed
 - [TL4](TL4.md): an archive that was unpacked in a mount left hard-linked files empty
 - [TO1](TO1.md): `recover --key FILE` left every ring serving nobody
+- [TO2](TO2.md): `salvage` exported the files of a dropped split as the latest
+- [TO5](TO5.md): `salvage` knew a restored project by a name that it no longer had
 - [TR1](TR1.md): after a recovery and a rotation, only the retired administrators' invitations worked
 - [TR2](TR2.md): `project restore` brought back a stranger's project, and bound the name to it
 - [TR2a](TR2a.md): `project restore` accepted a private project's new name on the catalog's word
