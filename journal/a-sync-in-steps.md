@@ -31,7 +31,7 @@ What a step cannot know is settled before the first, or left to a last plan:
 | deletes, and files that have just changed | The steps leave a bookmark, and [the shortcut](a-sync-with-little-to-do.md) plans these, at [one moment](one-moment.md). |
 | an error | One that holds others back ends the steps, and earlier steps stand. Any other is found again by the last plan, and reported once. |
 
-The first step is the short one. Otherwise two changes could fall on both sides of a cut, in a folder whose files must all be read, as on tmpfs.
+The first step is the short one, so that the newest changes go together. That was also meant to keep two changes together in a folder whose files must all be read, and [did not](bugs/TL3.md). So such files are now compared before any step.
 The last plan takes the queue over only if no step has changed anything. At first it always took the newest 10,000, and then needed 355 MB, since the shortcut looks up five names for each.
 
 ## Figures

@@ -2,7 +2,7 @@
 
 **Decided:** all that one `sync`, `cp -r` or round of a watch saves is made in one block, or not at all. A changed file that cannot be copied holds the pass back.
 **Status:** holds for up to 10,000 changes in one ring. It ends PU3a, PU3d, PU3e, ND5 and ND6b there. [What is left](#what-is-left) is ND5a and ND7. PU3f [has been mended](one-moment.md).
-**Code:** `sync/src/pass.rs`, `execution/src/bundles.rs` (rule U5).
+**Code:** `sync/src/pass/`, `execution/src/bundles.rs` (rule U5).
 
 ## The problem
 
@@ -64,7 +64,7 @@ The client of the last row used half as much processor again, or twice. So some 
 | over 10,000 changes | A ring waits while it publishes. The cuts go by the files' times. |
 | no room for old and new together | A staged file counts in full. To refuse would stop a growing file that fills half its quota, so the pass takes turns. |
 
-A pass is also sent in turns if others' writes have ended it four times, and in a ring that is not yet under ruleset 3.
+A pass is also sent in turns in a ring that is not yet under ruleset 3. One that others' writes have ended seven times fails. [It reads its sources only once](read-once-stage-last.md).
 
 Between rings, each change of ring costs a round trip, which misses the target for the rate when parallel jobs have written on both sides of a boundary.
 Only a commit across rings would end that: a reader of one ring would have to wait for, or finish, a step of another.

@@ -1,27 +1,27 @@
-# OU3: a guest who has lost the right to write still replaces an owner's file
+# OU3: a guest who had lost the right to write still replaced an owner's file
 
-**State:** open. A model found it.
+**State:** fixed
 
-**What goes wrong.** Bob's `keel sync` has staged a replacement of the owner's file. The owner lowers him from `write` to `add`, and that succeeds. His plain `cp` over the file now exits with 6. His sync goes on, exits with 0, and replaces the file, with a version dated after the change.
+**Found by:** a model.
 
-**Rank** 2 or 3: a change without the right. The old version stays in the history.
+## How it showed
 
-**It takes** a sync under way, and that he keeps `add` over the folder. The script pauses his sync only to fix the timing, and a 20 s pause worked too. By the code, a bundle lives while it stages something every five minutes.
+Bob's `keel sync` had staged a replacement of the owner's file. The owner lowered him from `write` to `add`. His sync went on, exited with 0, and replaced the file.
 
-**Promise.** P43, P45, and projects.md on `add`: she replaces only her own files.
+## Cause
 
-**Expected:** exit 6, and the owner's file stands. **Got:** `a.txt` v2, by bob.
+Whoever may add can publish a bundle, since each of its changes had been judged already. That was under the right that he had when he staged it.
 
-**Cause.** `is_an_addition` (`execution/src/guests.rs`) lets any adder publish a bundle: "Each of its changes has been judged already". They were judged under the right that he had when he staged them. `changes_of_bundle` checks only numbers and clashes, and a change of rights ends no bundle. Rule U5 has the same gap.
+## Fix
 
-**Seen** 4 of 4 times:
+From level 4 on, if a bundle's author has no right to write in the whole project, each change is judged again when it is published. The code is that which judges a plain save, so it covers deletes, links, others' folders and an adder's one day.
 
-- a folder's `write` lowered to `add` (twice)
-- `unshare` of the folder, for someone with `add` on the project
-- the whole project's `write` lowered to `add`
+To end an author's bundles when her rights shrink would miss a grant that ends by itself, beside one that lasts.
 
-A full `unshare` holds. The control exits with 0.
+## Cost
 
-**Elsewhere,** from reading only: staged deletes and symbolic links, a `write --until` that ends beside a lasting `add`, and an adder's one day.
+A guest's bundle takes a few more lookups for each change. The hole stays open until `upgrade finish`.
 
-**A fix:** judge each staged change again at publication, or end an author's bundles when her rights shrink.
+## Tests
+
+`u5_each_change_is_judged_by_the_right_that_its_author_has_when_it_is_published`, in `execution/tests/execution/bundles.rs`, at both levels.

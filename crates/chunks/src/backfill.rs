@@ -2,14 +2,18 @@
 //!
 //! A save needs receipts from only 2f+1 members, so the other f may not have its content when its block becomes
 //! final.
+//!
+//! ⚠ Only a version that readers see ends its upload's lease. A staged change may never be published, and its bytes are then
+//! needed for the next try.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Action, Instant, Lease, Owner, Save, Snapshot};
+use keel_proof::bundle::bundle_id;
 use keel_proof::content::{ChunkId, Content, Visited};
-use keel_proof::{Block, Key, RingId, Time, VersionNumber};
+use keel_proof::{Block, Key, Op, Outcome, Request, RequestId, RingId, Time, VersionNumber};
 
 use crate::ctx::Ctx;
 use crate::gather::{Budget, Failure, Gap, Gathering, Options, Progress};
@@ -34,8 +38,15 @@ const LATE: Duration = Duration::from_secs(2);
 /// save of the last.
 const SHARING_PERIOD: Duration = Duration::from_secs(60);
 
-/// The gatherings that share one `Visited` set: those of one ring and one [`SHARING_PERIOD`], given by its number.
-type Group = (RingId, u64);
+/// The gatherings that share one `Visited` set: those of one ring and one [`SHARING_PERIOD`], given by its number, that
+/// give one kind of lease.
+type Group = (RingId, u64, Visibility);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Visibility {
+    Staged,
+    Visible,
+}
 
 #[derive(Default)]
 pub struct Backfill {
@@ -43,6 +54,10 @@ pub struct Backfill {
     gatherings: Vec<(Group, Gathering, Wanted)>,
     visited: BTreeMap<Group, Visited>,
     next_tick: Instant,
+    /// The large content in each open publication. If one is forgotten, its uploads' leases run out by themselves.
+    staged: BTreeMap<RequestId, Vec<Wanted>>,
+    /// The publications of the last [`QUEUED`] staged changes, oldest first.
+    stagings: VecDeque<RequestId>,
 }
 
 /// A final save of large content.
@@ -53,6 +68,7 @@ struct Wanted {
     content: Content,
     number: Option<VersionNumber>,
     saver: Owner,
+    visibility: Visibility,
     /// The time of its block.
     saved: Time,
     /// Its ring's time when it became final, and ours.
@@ -77,26 +93,68 @@ impl Wanted {
 impl Backfill {
     /// Queues the large content that these final blocks saved. Returns false if there was no room for all of it.
     pub fn queue(&mut self, now: Instant, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> bool {
+        let ring = snapshot.ring();
+        let time = snapshot.certificate.header.time;
         let mut has_room = true;
         for block in blocks {
-            let requests = block.batch.entries.iter().map(|entry| &entry.signed.request).enumerate();
-            for (index, request) in requests.filter(|(_, request)| request.large_content().is_some()) {
+            for (index, entry) in block.batch.entries.iter().enumerate() {
+                let request = &entry.signed.request;
                 // If its outcome has been dropped already, it may have succeeded.
-                let outcome = snapshot.state.outcome(&request.request_key()).ok().flatten();
-                let Some(Save { key, content, number, time: saved, .. }) = Save::of(block, index, outcome)
+                let outcome = || snapshot.state.outcome(&request.request_key()).ok().flatten();
+                if let Op::Publish(publish) = request.op.plain()
+                    && self.staged.contains_key(&publish.publication)
+                    && outcome().is_none_or(Outcome::is_applied)
+                {
+                    self.queue_published(publish.publication, time, now);
+                }
+                let Some(save) = request.large_content().and_then(|_| Save::of(block, index, outcome()))
                 else {
                     continue;
                 };
-                if self.queued.len() == QUEUED {
-                    has_room = false;
-                    continue;
-                }
+                let Save { key, content, number, time: saved, .. } = save;
                 let saver = Owner::new(&request.author, keel_wire::chunks::file_tag(&key.path));
-                let (ring, key, time) = (snapshot.ring(), key.clone(), snapshot.certificate.header.time);
-                self.queued.push_back(Wanted { ring, key, content, number, saver, saved, time, since: now });
+                let publication = publication_of(request);
+                let visibility = if publication.is_some() { Visibility::Staged } else { Visibility::Visible };
+                let wanted = Wanted {
+                    ring,
+                    key: key.clone(),
+                    content,
+                    number,
+                    saver,
+                    visibility,
+                    saved,
+                    time,
+                    since: now,
+                };
+                if let Some(publication) = publication {
+                    self.note_staged(publication, wanted.clone());
+                }
+                if self.queued.len() < QUEUED {
+                    self.queued.push_back(wanted);
+                } else {
+                    has_room = false;
+                }
             }
         }
         has_room
+    }
+
+    fn note_staged(&mut self, publication: RequestId, wanted: Wanted) {
+        self.staged.entry(publication).or_default().push(wanted);
+        self.stagings.push_back(publication);
+        if self.stagings.len() > QUEUED
+            && let Some(oldest) = self.stagings.pop_front()
+        {
+            self.staged.remove(&oldest);
+        }
+    }
+
+    /// Walks a publication's content again, to end its uploads' leases.
+    fn queue_published(&mut self, publication: RequestId, time: Time, since: Instant) {
+        let staged = self.staged.remove(&publication).unwrap_or_default();
+        let published =
+            staged.into_iter().map(|it| Wanted { visibility: Visibility::Visible, time, since, ..it });
+        self.queued.extend(published.take(QUEUED - self.queued.len()));
     }
 
     /// Returns the rings for which some chunk could not be fetched.
@@ -109,16 +167,16 @@ impl Backfill {
         while self.gatherings.len() < AT_ONCE
             && let Some(wanted) = self.queued.pop_front()
         {
-            let Wanted { ring, content, saver, .. } = wanted;
+            let Wanted { ring, content, saver, visibility, .. } = wanted;
             // A reconciliation pass may have gone by this file before the version was saved. The lease keeps that
             // pass from collecting the chunks.
             let until = ctx.receipt_end(ring);
-            let options = Options {
-                lease: Some(Lease::SavedBy(until, saver)),
-                fetch_from: now + GRACE,
-                ..Options::default()
+            let lease = match visibility {
+                Visibility::Staged => Lease::Firm(until),
+                Visibility::Visible => Lease::SavedBy(until, saver),
             };
-            let group = group_of(ring, ctx);
+            let options = Options { lease: Some(lease), fetch_from: now + GRACE, ..Options::default() };
+            let group = group_of(ring, visibility, ctx);
             let gathering = Gathering::new(ring, wanted.key.project, content, options);
             self.gatherings.extend(gathering.map(|gathering| (group, gathering, wanted)));
         }
@@ -147,7 +205,7 @@ impl Backfill {
     /// Drops the `Visited` sets of groups that have no gathering, and that no queued save can still join.
     fn forget_idle_groups(&mut self, ctx: &Ctx) {
         self.visited.retain(|group, _| {
-            let is_open = !self.queued.is_empty() && *group == group_of(group.0, ctx);
+            let is_open = !self.queued.is_empty() && *group == group_of(group.0, group.2, ctx);
             is_open || self.gatherings.iter().any(|(of, ..)| of == group)
         });
     }
@@ -181,8 +239,16 @@ impl Backfill {
     }
 }
 
-fn group_of(ring: RingId, ctx: &Ctx) -> Group {
-    (ring, ctx.receipt_end(ring).since(Time(0)).as_secs() / SHARING_PERIOD.as_secs())
+fn group_of(ring: RingId, visibility: Visibility, ctx: &Ctx) -> Group {
+    (ring, ctx.receipt_end(ring).since(Time(0)).as_secs() / SHARING_PERIOD.as_secs(), visibility)
+}
+
+/// The publication in which this request stages a change, if it does.
+fn publication_of(request: &Request) -> Option<RequestId> {
+    match request.op.plain() {
+        Op::Stage(stage) => Some(stage.publication),
+        _ => request.bundled().map(|bundled| bundle_id(&request.author, bundled.nonce)),
+    }
 }
 
 #[cfg(test)]
@@ -288,6 +354,7 @@ mod tests {
             content,
             number: None,
             saver: Owner { writer: 1, file: 1 },
+            visibility: Visibility::Visible,
             saved: Time(0),
             time: Time(0),
             since: Instant::default(),

@@ -10,9 +10,13 @@ use keel_proof::overlap::Overlap;
 use keel_proof::provided::Names;
 use keel_proof::publication::Publication;
 use keel_proof::state::StagedChange;
-use keel_proof::{Hash, Key, Ledger, Op, Outcome, ProjectId, Refusal, Request, RequestId, Version};
+use keel_proof::{
+    Condition, Hash, Key, Ledger, Op, Outcome, ProjectId, Refusal, Request, RequestId, Right, Ruleset,
+    Version,
+};
 
 use crate::execution::{Execution, Step, Stop, require};
+use crate::files::is_live;
 
 /// A bundle that has been idle for this long gives its room to its author's next. A killed command may have left it.
 const GIVES_WAY_AFTER: Duration = Duration::from_secs(10);
@@ -74,13 +78,32 @@ impl Execution {
         require(request.key.path == bundle.folder, Refusal::Invalid)?;
         let keeps_a_tree = matches!(&request.op, Op::Provided(provided) if provided.names != Names::Any);
         let changes = self.state.bundled_changes(request.key.project, bundle)?;
+        let is_guest = self.state.right(request.key.project, &request.author)? < Some(Right::Write);
         for StagedChange { key, latest, staged } in &changes {
             require(staged.number == self.number_after(latest.as_ref())?, Refusal::Overtaken)?;
             if keeps_a_tree && staged.content.is_some() {
                 require(!self.would_clash(key)?, Refusal::Overtaken)?;
             }
+            if is_guest && self.follows(Ruleset::V4) {
+                self.require_still_granted(request, key, staged)?;
+            }
         }
         Ok(changes)
+    }
+
+    /// Judges a staged change by the grants that its author has now. They may have shrunk since she staged it.
+    fn require_still_granted(&self, publishing: &Request, key: &Key, staged: &Version) -> Step {
+        let condition = Condition::Always;
+        let op = match staged.content {
+            Some(content) => Op::Save { condition, content, metadata: staged.metadata.clone() },
+            None => Op::Delete { condition },
+        };
+        let change = Request { key: key.clone(), op, ..publishing.clone() };
+        require(self.is_granted(&change, Right::Write)?, Refusal::Denied)?;
+        require(
+            is_live(self.state.latest(key)?.as_ref()) || !self.adds_anothers_folder(&change)?,
+            Refusal::Denied,
+        )
     }
 
     fn without<'a>(

@@ -354,6 +354,46 @@ fn an_expired_file_goes_with_its_receipts_while_an_unsaved_upload_stays() {
     assert_eq!(sim.check(), Ok(()));
 }
 
+/// CN6.
+#[test]
+fn an_uploads_lease_ends_when_its_bundle_is_published_and_not_when_it_is_staged() {
+    use keel_proof::bundle::{Bundled, bundle_id};
+    use keel_proof::publication::Publish;
+
+    let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
+    shape.periods.lease = secs(48 * 3600);
+    let mut sim = cluster(shape);
+    let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(vec![Setting::KeepVersions(Some(0))])));
+    saved(&mut sim, call);
+    let bytes = noise(0, MANY_CHUNKS);
+    let never = Condition::Version(keel_proof::VersionNumber(9));
+    sim.call(USER, Ask::Save(sim.file("large"), bytes.clone(), never));
+    let id = |nonce| bundle_id(&key("user", USER as u32).public(), nonce);
+    let submit = |sim: &mut Sim, path, op| {
+        let call = sim.ask(USER, Ask::Administer(sim.file(path), op));
+        saved(sim, call);
+    };
+    let stage = |nonce| {
+        let op = Op::Save {
+            condition: Condition::Always,
+            content: split(bytes.clone()).0,
+            metadata: Metadata::new(),
+        };
+        Op::Bundled(Bundled { nonce, folder_bytes: 0, op }.into())
+    };
+
+    submit(&mut sim, "large", stage(1));
+    submit(&mut sim, "", Op::AbandonPublication(id(1)));
+    sim.run_for(secs(400));
+    assert_eq!(holders(&sim, &bytes).len(), 4);
+
+    submit(&mut sim, "large", stage(2));
+    submit(&mut sim, "", Op::Publish(Publish { publication: id(2), changes: 1, era: Default::default() }));
+    save(&mut sim, &Blob::default());
+    sim.run_for(secs(400));
+    assert_eq!(holders(&sim, &bytes), []);
+}
+
 #[test]
 fn a_member_fills_in_what_it_missed_even_if_it_restarts_first() {
     let (mut sim, bytes, left_out) = (cluster(Shape::tolerating(1)), noise(0, MANY_CHUNKS), ServerId(3));

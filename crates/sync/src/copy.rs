@@ -10,12 +10,12 @@ use keel_client::{Attributes, Error, Kind, Pick, Recency, User};
 use keel_proof::{Condition, Key, Metadata, RequestId};
 
 use crate::database::{
-    Format, LocalPart, Part, Reading, endings, has_whole_pages, is_taken_for_adder, log_endings,
+    Format, LeftOut, LocalPart, Part, Reading, endings, has_whole_pages, is_taken_for_adder, log_endings,
     save_together, write_together,
 };
 use crate::download::download_in_turn;
 use crate::order::{Commit, Finish, Moment, Place, sequence};
-use crate::pass::{self, Changes, Pass, Worker};
+use crate::pass::{self, Changes, InSteps, Pass, Replaces, Worker};
 use crate::turns::{Need, Turn, Waits};
 use crate::upload::Ready;
 use crate::{
@@ -36,6 +36,8 @@ pub struct Copier<'a> {
     pub links: &'a LinkRule,
     /// Called as each transfer's bytes have moved.
     pub on_job: &'a dyn Fn(),
+    /// Called before anything is saved, if the copy does not appear in Keel at once.
+    pub on_steps: &'a dyn Fn(InSteps),
 }
 
 /// Which files of a folder hold the others back, if they are not copied.
@@ -90,7 +92,7 @@ impl Transfer {
             Self::Upload(Source::Keel(file), ..) | Self::Download(file, _) => Some(Entry::Keel(file.clone())),
             Self::Upload(Source::Typed { path, size: Some(_) }, ..) => {
                 let file = LocalEntry::at(&LocalPath::typed(&path.canonicalize()?)?)?;
-                file.map(|file| Entry::Local(LocalEntry { goes_without_logs: true, ..file }))
+                file.map(|file| Entry::Local(LocalEntry { left_out_logs: LeftOut::of(|_| true), ..file }))
             }
             Self::Upload(..) => None,
         })
@@ -276,7 +278,13 @@ impl Copier<'_> {
     }
 
     async fn run(&self, jobs: &[pass::Job<Job>], mut take: impl FnMut(Result<Done>)) -> usize {
-        let pass = Pass { user: self.user, worker: self, line: &RefCell::default(), on_job: self.on_job };
+        let pass = Pass {
+            user: self.user,
+            worker: self,
+            line: &RefCell::default(),
+            on_job: self.on_job,
+            on_steps: self.on_steps,
+        };
         let mut waiting = 0_usize;
         let given_up = pass
             .run(jobs, |result| match result {
@@ -291,18 +299,39 @@ impl Copier<'_> {
         given_up + waiting.saturating_sub(1)
     }
 
-    async fn run_one(&self, Job { transfer, logs }: &Job, turn: &Turn) -> Result<Vec<Done>> {
+    async fn read_file(&self, source: &Source, to: &Remote) -> Result<Vec<Ready>> {
+        let ready = Ready::of(self.user, source, to, self.labels, Attributes::bare(Kind::File)).await?;
+        if source.size() == u64::MAX && has_whole_pages(ready.size()) {
+            Box::pin(self.require_no_log(to)).await?;
+        }
+        Ok(vec![ready])
+    }
+
+    /// The database comes first, and the logs in their order.
+    async fn read_database(&self, database: &Transfer, logs: &Logs) -> Result<Vec<Ready>> {
+        let mut reading = logs.database.local().map(|file| Reading::new(file.clone(), Vec::new()));
+        let mut parts = Vec::new();
+        for transfer in [database].into_iter().chain(&logs.copied) {
+            let Transfer::Upload(source, to, _) = transfer else { continue };
+            let listed = transfer.entry()?;
+            let ready =
+                Ready::of_part(self.user, source, to, self.labels, Attributes::bare(Kind::File)).await?;
+            if let (Some(reading), Some(Entry::Local(listed))) = (&mut reading, listed) {
+                reading.add(&listed, &ready);
+            }
+            parts.push(ready);
+        }
+        if let Some(reading) = reading {
+            reading.require_one_state(self.user).await?;
+        }
+        Ok(parts)
+    }
+
+    async fn run_one(&self, Job { transfer, logs }: &Job, read: &[Ready], turn: &Turn) -> Result<Vec<Done>> {
         match (transfer, logs) {
-            (Transfer::Upload(source, to, condition), None) => {
-                let upload = async {
-                    let ready = self.ready(source, to).await?;
-                    if source.size() == u64::MAX && has_whole_pages(ready.size()) {
-                        Box::pin(self.require_no_log(to)).await?;
-                    }
-                    let saved = ready.save(self.user, *condition, turn, |_| async { Ok(()) }).await?;
-                    anyhow::Ok(vec![ready.copied(saved).done])
-                };
-                upload.await.with_context(|| to.address.to_string())
+            (Transfer::Upload(_, to, condition), None) => {
+                let saved = read[0].save(self.user, *condition, turn, |_| async { Ok(()) }).await;
+                Ok(vec![read[0].copied(saved.with_context(|| to.address.to_string())?).done])
             }
             (Transfer::Download(file, path), None) => {
                 let expect = async { Ok(Expect::Anything) };
@@ -311,7 +340,7 @@ impl Copier<'_> {
                 ])
             }
             (Transfer::Upload(_, to, _), Some(logs)) => {
-                let saved = Box::pin(self.save_database(transfer, to, logs, turn)).await;
+                let saved = Box::pin(self.save_database(transfer, to, logs, read, turn)).await;
                 saved.with_context(|| to.address.to_string())
             }
             (Transfer::Download(file, path), Some(logs)) => {
@@ -320,33 +349,19 @@ impl Copier<'_> {
         }
     }
 
-    async fn ready(&self, source: &Source, to: &Remote) -> Result<Ready> {
-        Ready::of(self.user, source, to, self.labels, Attributes::bare(Kind::File)).await
-    }
-
     async fn save_database(
         &self,
-        database: &Transfer,
-        at: &Remote,
+        first: &Transfer,
+        database: &Remote,
         logs: &Logs,
+        read: &[Ready],
         turn: &Turn,
     ) -> Result<Vec<Done>> {
-        let mut reading = logs.database.local().map(|file| Reading::new(file.clone(), Vec::new()));
         let mut parts = Vec::new();
-        for transfer in [database].into_iter().chain(&logs.copied) {
-            let Transfer::Upload(source, to, condition) = transfer else { continue };
-            let listed = transfer.entry()?;
-            let ready =
-                Ready::of_part(self.user, source, to, self.labels, Attributes::bare(Kind::File)).await?;
-            if let (Some(reading), Some(Entry::Local(listed))) = (&mut reading, listed) {
-                reading.add(&listed, &ready);
-            }
-            parts.push(Part { save: Some(ready), to: to.clone(), condition: *condition });
+        for (transfer, ready) in [first].into_iter().chain(&logs.copied).zip(read) {
+            let Transfer::Upload(_, to, condition) = transfer else { continue };
+            parts.push(Part { save: Some(ready.clone()), to: to.clone(), condition: *condition });
         }
-        if let Some(reading) = reading {
-            reading.require_one_state(self.user).await?;
-        }
-        let database = at;
         for ending in &logs.old {
             let to = log_of(database, ending);
             let save = if logs.may_only_add { Some(Ready::empty(self.user, &to).await?) } else { None };
@@ -391,14 +406,17 @@ impl Job {
             Holding::Absent if is_file => Need::UnlessThere,
             _ => Need::None,
         };
-        let (to, may_replace) = match &self.transfer {
-            Transfer::Upload(_, to, condition) => {
-                (Some(to.clone()), is_file && *condition != Condition::Absent)
-            }
-            Transfer::Download(..) => (None, false),
+        let (to, condition) = match &self.transfer {
+            Transfer::Upload(_, to, condition) => (Some(to.clone()), *condition),
+            Transfer::Download(..) => (None, Condition::Absent),
+        };
+        let replaces = match (self.transfer.kind(), condition) {
+            (Kind::File, Condition::Always | Condition::Version(_)) => Replaces::Bytes,
+            (Kind::Folder, Condition::Always) => Replaces::AnyMarker,
+            _ => Replaces::NoBytes,
         };
         let is_one_request = self.logs.is_none();
-        pass::Job { place, size: self.transfer.size(), to, may_replace, is_one_request, need, task: self }
+        pass::Job { place, size: self.transfer.size(), to, replaces, is_one_request, need, task: self }
     }
 }
 
@@ -406,11 +424,20 @@ impl Worker for Copier<'_> {
     type Task = Job;
     type Note = ();
 
-    async fn work(&self, job: &Job, turn: &Turn) -> Result<Changes<()>> {
-        Ok(Vec::from_iter(self.run_one(job, turn).await?.into_iter().map(|done| (done, ()))))
+    async fn read(&self, job: &Job) -> Result<Vec<Ready>> {
+        let Transfer::Upload(source, to, _) = &job.transfer else { return Ok(Vec::new()) };
+        let read = match &job.logs {
+            Some(logs) => Box::pin(self.read_database(&job.transfer, logs)).await,
+            None => self.read_file(source, to).await,
+        };
+        read.with_context(|| to.address.to_string())
     }
 
-    async fn note_request(&self, _: &[pass::Job<Job>], _: RequestId) -> Result<(), Error> {
+    async fn work(&self, job: &Job, read: &[Ready], turn: &Turn) -> Result<Changes<()>> {
+        Ok(Vec::from_iter(self.run_one(job, read, turn).await?.into_iter().map(|done| (done, ()))))
+    }
+
+    async fn note_request(&self, _: &[&Job], _: RequestId) -> Result<(), Error> {
         Ok(())
     }
 }

@@ -15,6 +15,7 @@ use keel_proof::{Era, Hash, Key, ProjectId, VersionNumber, extension};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
+use crate::database::LeftOut;
 use crate::local::may_change_unseen;
 use crate::{LocalPath, Stored, on_disk};
 
@@ -45,8 +46,7 @@ pub struct LocalEntry {
     pub(crate) pinned: Option<Arc<[u8]>>,
     /// Whether it is from a listing of [one moment](crate::Listing::of_one_moment), so that no later state may go for it.
     pub(crate) is_of_a_moment: bool,
-    /// Whether the user has left out a log of it: by excluding that, or by naming only this file.
-    pub(crate) goes_without_logs: bool,
+    pub(crate) left_out_logs: LeftOut,
 }
 
 /// The results of `stat` that change when a local file is written. Every write after a [`write_back`] moves
@@ -289,7 +289,7 @@ impl LocalEntry {
             has_other_names: kind == Kind::File && stat.st_nlink > 1,
             pinned: None,
             is_of_a_moment: false,
-            goes_without_logs: false,
+            left_out_logs: LeftOut::default(),
         })
     }
 

@@ -59,6 +59,7 @@ pub use local::{
 };
 pub use pair::{Change, Options, Pair, Plan, Report, Round, Side, Step, Watch, Work};
 pub use parts::Parts;
+pub use pass::{Crowded, InSteps};
 pub use stored::{Session, Stored};
 pub use turns::Waits;
 pub use upload::{Source, upload};

@@ -13,7 +13,7 @@ use tokio::sync::watch::{Receiver, Sender};
 use tokio::task::coop::unconstrained;
 
 use crate::growing::Changed;
-use crate::{Outdated, keel_cause};
+use crate::{Crowded, Outdated, keel_cause};
 
 /// How many jobs may hold a small file's draft open while they wait.
 const NEAR: usize = 128;
@@ -153,7 +153,7 @@ impl Turn {
             Some(Error::Refused(Refusal::Early)) => Waits.into(),
             _ => error,
         });
-        let stops = result.as_ref().is_err_and(|error| holds_back(error) || self.need.covers(error));
+        let stops = result.as_ref().is_err_and(|error| self.need.holds_others_back(error));
         if stops || self.come().await.is_err() {
             self.stop();
         } else if !matches!(*self.own.borrow(), Progress::Stopped) {
@@ -269,6 +269,10 @@ impl Turn {
 }
 
 impl Need {
+    pub fn holds_others_back(self, error: &anyhow::Error) -> bool {
+        holds_back(error) || self.covers(error)
+    }
+
     fn covers(self, error: &anyhow::Error) -> bool {
         let has_gone = has_gone(error);
         match self {
@@ -317,6 +321,6 @@ pub fn holds_back(error: &anyhow::Error) -> bool {
     match keel_cause(error) {
         Some(Error::BytesLost(_) | Error::Privacy(_)) => false,
         Some(error) => matches!(error.class(), Class::Unavailable | Class::Denied | Class::Unverified),
-        None => error.is::<Waits>() || error.is::<Outdated>(),
+        None => error.is::<Waits>() || error.is::<Outdated>() || error.is::<Crowded>(),
     }
 }

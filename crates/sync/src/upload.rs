@@ -150,6 +150,7 @@ pub(crate) struct Latest {
 }
 
 /// A source that has been read and staged.
+#[derive(Clone)]
 pub(crate) struct Ready {
     to: Remote,
     staged: Staged,
@@ -214,6 +215,12 @@ impl Ready {
         Self::of(user, &nothing, to, &Metadata::new(), Attributes::bare(Kind::File)).await
     }
 
+    /// Uploads all that would not travel with the request, and holds it no longer.
+    pub async fn stored(self, user: &User) -> Result<Self, Error> {
+        let staged = user.store(&self.to.key(), self.staged).await?;
+        Ok(Self { staged: staged.without_stored_bytes(), ..self })
+    }
+
     pub fn size(&self) -> u64 {
         self.staged.content.size
     }
@@ -250,6 +257,10 @@ impl Ready {
         if self.attributes.kind == Kind::Folder && key.path.is_empty() {
             return Ok(None);
         }
+        // The pass replaces a marker after its bundle.
+        let is_bundled_marker = self.attributes.kind == Kind::Folder && turn.stager().is_some();
+        let condition =
+            if is_bundled_marker && condition == Condition::Always { Condition::Absent } else { condition };
         let send = |condition, labels| turn.save(user, &key, self.staged.clone(), condition, labels, &note);
         Ok(save_staged(user, &key, self.staged.content.size, self.metadata.clone(), condition, send).await?)
     }
@@ -267,7 +278,7 @@ impl Ready {
         Ok(())
     }
 
-    pub fn copied(self, saved: Option<Saved>) -> Copied {
+    pub fn copied(&self, saved: Option<Saved>) -> Copied {
         let version = saved.as_ref().map(|saved| saved.version);
         let destination = State {
             attributes: self.attributes,
@@ -277,8 +288,8 @@ impl Ready {
             stored_in: version.unwrap_or_default().era(),
         };
         let done = match saved {
-            Some(saved) => Done::Saved(self.to.address, saved),
-            None => Done::Exists(self.to.address),
+            Some(saved) => Done::Saved(self.to.address.clone(), saved),
+            None => Done::Exists(self.to.address.clone()),
         };
         Copied { done, source: self.source, destination }
     }

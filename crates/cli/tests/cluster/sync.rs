@@ -7,6 +7,7 @@ mod last_copy;
 mod likeness;
 mod live;
 mod order;
+mod passes;
 mod secrets;
 mod steps;
 mod three_way;

@@ -98,6 +98,41 @@ fn u5_an_adder_bundles_only_what_she_may_save_and_only_while_she_may() {
     assert_eq!(ring.present_files(), sized(&[("d/a", 2), ("d/theirs", 1)]));
 }
 
+/// OU3.
+#[test]
+fn u5_each_change_is_judged_by_the_right_that_its_author_has_when_it_is_published() {
+    let delete = Op::Delete { condition: Condition::Always };
+    let delete = Op::Bundled(Bundled { nonce: 1, folder_bytes: 2, op: delete }.into());
+    let changes = [
+        ("d/theirs", bundled(1, 2), DENIED),
+        ("d/theirs", delete, DENIED),
+        ("d/in/", bundled(1, 0), DENIED),
+        ("d/new", bundled(1, 2), DONE),
+    ];
+    for ruleset in [Ruleset::V3, Ruleset::V4] {
+        for (path, change, outcome) in changes.clone() {
+            let mut ring = Ring::with_project_under(ruleset);
+            ring.put("d/theirs", 1);
+            ring.put("d/in/theirs", 1);
+            let grant = |right| {
+                let change = GrantChange {
+                    who: public(GUEST),
+                    folder: "d/".into(),
+                    right: Some(right),
+                    until: None,
+                    link: None,
+                };
+                Op::Grant(change.into())
+            };
+            assert_eq!(ring.run(OWNER, file(""), grant(Right::Write)), DONE);
+            assert!(matches!(ring.run(GUEST, file(path), change), Outcome::Saved(_)));
+            assert_eq!(ring.run(OWNER, file(""), grant(Right::Add)), DONE);
+            let outcome = if ruleset == Ruleset::V3 { DONE } else { outcome };
+            assert_eq!(ring.run(GUEST, file("d/"), publish(GUEST, 1, 1)), outcome, "{path}");
+        }
+    }
+}
+
 #[test]
 fn u5_one_authors_bundles_end_neither_anothers_nor_a_publication() {
     let mut ring = Ring::with_project();

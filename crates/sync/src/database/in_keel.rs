@@ -12,7 +12,7 @@ use keel_proof::{Condition, Key, Op, Outcome, Refusal, RequestId, Version, Versi
 use crate::listing::split;
 use crate::turns::{Staging, Turn};
 use crate::upload::{Latest, Ready};
-use crate::{Conflict, Remote, keel_cause};
+use crate::{Crowded, Remote, keel_cause};
 
 /// A save of any other path with that beginning ends the publication.
 const TRIES: usize = 8;
@@ -60,7 +60,7 @@ pub async fn save_together<Noted: Future<Output = Result<(), Error>>>(
         }
         return Err(error);
     }
-    Err(Conflict::Raced.into())
+    Err(Crowded.into())
 }
 
 /// Whether this name has a file, for a user who may not read it.
@@ -108,7 +108,7 @@ async fn bundle_alone<Noted: Future<Output = Result<(), Error>>>(
             return Err(error);
         }
     }
-    Err(Conflict::Raced.into())
+    Err(Crowded.into())
 }
 
 /// She has no bundle in a folder that a split runs through. So the logs are empty while the database changes.

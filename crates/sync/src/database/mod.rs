@@ -38,7 +38,21 @@ const HEADER_BYTES: u64 = 16;
 /// Every database's size is a multiple of this.
 const LEAST_PAGE_BYTES: u64 = 512;
 
-/// Those of all that may lie beside a database.
+/// The logs that the user has left out: by excluding them, or by naming only the database. Each has one bit.
+#[derive(Clone, Copy, Default)]
+pub struct LeftOut(u8);
+
+impl LeftOut {
+    pub fn of(is_left_out: impl Fn(&str) -> bool) -> Self {
+        Self(log_endings().enumerate().map(|(bit, ending)| u8::from(is_left_out(ending)) << bit).sum())
+    }
+
+    fn has(self, ending: &str) -> bool {
+        log_endings().position(|it| it == ending).is_some_and(|bit| self.0 >> bit & 1 == 1)
+    }
+}
+
+/// The endings of all that may lie beside a database.
 pub fn endings() -> impl Iterator<Item = &'static str> {
     FORMATS.into_iter().flat_map(Format::endings)
 }

@@ -81,7 +81,7 @@ impl Reading {
                 }
             } else if let Some(log) = find(&self.kept_logs, &path) {
                 ensure!(is_as_listed(log), Changed);
-            } else if now.is_some_and(|it| it.stamp.size > 0) && !self.database.goes_without_logs {
+            } else if now.is_some_and(|it| it.stamp.size > 0) && !self.database.left_out_logs.has(ending) {
                 // A new listing will have it.
                 let error = if self.database.is_of_a_moment { Outdated.into() } else { Changed.into() };
                 return Err::<(), anyhow::Error>(error)

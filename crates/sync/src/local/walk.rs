@@ -9,8 +9,8 @@ use std::path::PathBuf;
 use std::sync::{LazyLock, Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
-use keel::raw::database_of;
 use keel_client::{Draft, Error, Kind, Profile};
+use keel_proof::content::CONTENT_BYTES;
 use keel_proof::limits::PATH_BYTES;
 use rustix::fs::{Access, AtFlags, FileType, Stat};
 use rustix::io::Errno;
@@ -21,6 +21,7 @@ use super::parts::all_parts;
 use super::path::stat_in;
 use super::secrets::is_secret;
 use super::{fold, kept};
+use crate::database::{LeftOut, has_whole_pages};
 use crate::entry::Special;
 use crate::listing::{TooMany, split, take_before};
 use crate::scope::Scope;
@@ -357,14 +358,9 @@ impl<'a> Walk<'a> {
                 self.listing.asides.push(at.path.join(part));
             } else if Draft::is_hidden_name(&text) {
                 self.listing.drafts.push((name, at.path.join(part)));
-            } else if self.leaves_out(&name, kind.is_dir()) {
-                // A database's name comes before those of its logs.
-                if let Some(Entry::Local(file)) =
-                    database_of(&name).and_then(|it| self.listing.entries.get_mut(it))
-                {
-                    file.goes_without_logs = true;
-                }
-            } else if let Err(error) = self.add(at, disk, &folder, part, &name) {
+            } else if !self.leaves_out(&name, kind.is_dir())
+                && let Err(error) = self.add(at, disk, &folder, part, &name)
+            {
                 self.refuse(name, &at.path.join(part), error);
             }
         }
@@ -449,9 +445,13 @@ impl<'a> Walk<'a> {
             self.prefix_bytes + name.len() <= PATH_BYTES,
             "its path in Keel would have over {PATH_BYTES} bytes"
         );
+        ensure!(kind != Kind::File || entry.stamp.size <= CONTENT_BYTES, "a file may have at most 4 TiB");
         let is_own_to_read = stat.st_uid == self.user && stat.st_mode & OWNER_READS != 0;
         if kind == Kind::File && !is_own_to_read {
             rustix::fs::accessat(folder, part, Access::READ_OK, AtFlags::empty()).map_err(io::Error::from)?;
+        }
+        if kind == Kind::File && has_whole_pages(entry.stamp.size) {
+            entry.left_out_logs = LeftOut::of(|ending| self.excludes.cover(&format!("{name}{ending}")));
         }
         if kind == Kind::Folder {
             self.folders.push(Folder { name, path: entry.path, disk: Some(disk), links });

@@ -27,7 +27,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use keel::Timestamp;
 
-use crate::pass::BUNDLED;
+use crate::pass::{BUNDLED, InSteps};
 use crate::turns::holds_back;
 use crate::{Conflict, Done, Excludes, Kept, LinkRule, LocalPath, Outdated, Remote, Session};
 use apply::Applier;
@@ -96,6 +96,7 @@ pub struct Pair<'a> {
     /// What is left after the latest plan, if that is a step.
     steps: Option<Steps>,
     may_step: bool,
+    on_steps: Box<dyn Fn(InSteps) + 'a>,
 }
 
 /// What a sync did.
@@ -157,7 +158,13 @@ impl<'a> Pair<'a> {
             outdated_passes: 0,
             steps: None,
             may_step: true,
+            on_steps: Box::new(|_| {}),
         })
+    }
+
+    /// Has `tell` called before anything is saved of a plan that does not appear in Keel at once.
+    pub fn on_steps(&mut self, tell: impl Fn(InSteps) + 'a) {
+        self.on_steps = Box::new(tell);
     }
 
     /// Carries out the latest plan, unless it has a doubt. `on_job` is called as each of [`Plan::sizes`] ends.
@@ -208,6 +215,10 @@ impl<'a> Pair<'a> {
         self.flush()?;
         if plan.is_idle {
             return Ok(());
+        }
+        let has_more_steps = self.steps.as_ref().is_some_and(Steps::has_more);
+        if has_more_steps && self.destination.remote().is_some() && !self.options.keep_going {
+            (self.on_steps)(InSteps::Many);
         }
         if !self.is_watched {
             self.give_places(&mut plan.updates).await?;

@@ -66,6 +66,11 @@ impl Trail {
         self.seen.entry(name).or_insert(version);
     }
 
+    /// Notes a version, whatever the feed has told.
+    pub fn insist(&mut self, name: String, version: VersionNumber) {
+        self.seen.insert(name, Some(version));
+    }
+
     /// Whether a bookmark could have all its names.
     pub fn is_short(&self) -> bool {
         self.seen.len() < MOST_CHANGED

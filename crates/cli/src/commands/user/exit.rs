@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use keel_client::{Class, Error, printable};
-use keel_sync::{Conflict, Waits, keel_cause};
+use keel_sync::{Conflict, Crowded, Waits, keel_cause};
 
 pub const CODES: &str = "\
 Exit codes:
@@ -137,6 +137,7 @@ fn class(error: &anyhow::Error) -> Option<Class> {
         .or(error.downcast_ref::<Reworded>().map(|reworded| reworded.class))
         .or(error.is::<Usage>().then_some(Class::Usage))
         .or(error.is::<Mismatch>().then_some(Class::Unverified))
+        .or(error.is::<Crowded>().then_some(Class::Unavailable))
         .or((error.is::<Conflict>() || error.is::<Waits>()).then_some(Class::Conflict))
 }
 

@@ -1,13 +1,15 @@
 //! What `cp`, `sync` and `verify` share: the options that pick among a folder's files, and the words for what
 //! [`keel_sync`] finds and does.
 
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::Result;
 use keel::Saved;
 pub use keel::{Attributes, Kind};
-use keel_sync::{Done, Excludes, Exclusions, LocalChange, LocalPath, OutwardLink};
+use keel_sync::{Done, Excludes, Exclusions, InSteps, LocalChange, LocalPath, OutwardLink};
 use serde_json::{Value, json};
 
 use super::exit::{note, usage};
@@ -91,6 +93,16 @@ pub fn tell(user_ctx: &UserCtx, text: &str, mut json: Value) {
         _ = writeln!(io::stderr(), "{json}");
     } else {
         note!("keel: {text}");
+    }
+}
+
+/// Says that an upload does not appear at once, and says each reason only once.
+pub fn teller_of_steps(user_ctx: &UserCtx) -> impl Fn(InSteps) {
+    let told = RefCell::new(HashSet::new());
+    move |why| {
+        if told.borrow_mut().insert(why) {
+            tell(user_ctx, &why.to_string(), json!({ "in_steps": true }));
+        }
     }
 }
 

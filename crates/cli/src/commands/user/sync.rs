@@ -13,7 +13,7 @@ use super::address::{Place, When};
 use super::batch::Batch;
 use super::consent::Consent;
 use super::exit::{note, usage};
-use super::folder::{Picking, counted, line, require_slash_on_link, tell, tell_findings};
+use super::folder::{Picking, counted, line, require_slash_on_link, tell, tell_findings, teller_of_steps};
 use super::progress::Progress;
 use super::show::{self, Line, printable};
 use super::user_ctx::UserCtx;
@@ -87,6 +87,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let (source, destination) = sides(user_ctx, args).await?;
     let on_wait = || note!("keel: waiting for another sync of these folders");
     let mut pair = Pair::open(user_ctx.session(), source, destination, options.clone(), on_wait).await?;
+    pair.on_steps(teller_of_steps(user_ctx));
     // A project may have been made anew during the wait.
     for place in [&args.source, &args.destination] {
         if let Place::Keel(folder) = place {

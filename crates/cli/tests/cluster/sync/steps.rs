@@ -2,7 +2,8 @@
 
 use std::num::NonZeroUsize;
 
-use keel_sync::{Change, Options, Pair, Remote, Session, Side};
+use keel_sync::fuzzed::Record;
+use keel_sync::{Change, LocalEntry, LocalPath, Options, Pair, Remote, Session, Side};
 
 use crate::harness::{Cluster, PATIENCE};
 use crate::projects::Shell;
@@ -21,7 +22,16 @@ enum Way {
 
 /// The files that each plan copied or deleted, and the errors at the end. `between` gets the count of plans so far, and
 /// tells whether to go on.
-fn sync(shell: &Shell, way: Way, mut between: impl FnMut(usize) -> bool) -> (Vec<Vec<String>>, String) {
+fn sync(shell: &Shell, way: Way, between: impl FnMut(usize) -> bool) -> (Vec<Vec<String>>, String) {
+    sync_with(shell, way, Options::default(), between)
+}
+
+fn sync_with(
+    shell: &Shell,
+    way: Way,
+    options: Options,
+    mut between: impl FnMut(usize) -> bool,
+) -> (Vec<Vec<String>>, String) {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let user = shell.profile.connect().unwrap().with_patience(PATIENCE);
         let session = Session { profile: &shell.profile, user: &user, recency: keel_client::Recency::Fresh };
@@ -31,7 +41,7 @@ fn sync(shell: &Shell, way: Way, mut between: impl FnMut(usize) -> bool) -> (Vec
             Way::Up(folder) => (Side::Local(shell.path(folder)), in_keel),
             Way::Down(folder) => (in_keel, Side::Local(shell.path(folder))),
         };
-        let options = Options { delete: true, step_names: NonZeroUsize::new(STEP), ..Options::default() };
+        let options = Options { delete: true, step_names: NonZeroUsize::new(STEP), ..options };
         let mut pair = Pair::open(session, source, destination, options, || {}).await.unwrap();
         let mut plans = Vec::new();
         loop {
@@ -128,4 +138,55 @@ fn a_database_and_its_log_are_in_one_step() {
     let (plans, errors) = sync(&shell, Way::Up("a"), |_| true);
     assert_eq!((place_of(&plans, "early/db"), &*errors), (place_of(&plans, "early/db-wal"), ""), "{plans:?}");
     assert!(place_of(&plans, "early/db") > 0);
+}
+
+/// TL3. A new change time has every file read again.
+#[test]
+fn a_few_changes_are_one_step_however_many_files_must_be_read() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(&format!("({MAKE}); keel sync a keel://demo/d"));
+    let job = |run| {
+        shell.script(&format!(
+            "echo r{run} | tee a/z/1 > a/x/1; for file in a/x/* a/y/in/* a/z/*; do chmod u+r $file; sleep 0.02; done; sleep 3.5"
+        ))
+    };
+    job(1);
+    let (plans, errors) = sync(&shell, Way::Up("a"), |_| true);
+    assert_eq!((place_of(&plans, "x/1"), &*errors), (place_of(&plans, "z/1"), ""), "{plans:?}");
+    shell.script("echo no | keel cp - keel://demo/d/z/1");
+    job(2);
+    let (_, errors) = sync(&shell, Way::Up("a"), |_| true);
+    assert!(errors.contains("z/1: left alone"), "{errors}");
+    assert_eq!(shell.run("cat keel://demo/d/x/1"), "r1\n");
+}
+
+/// TL2.
+#[test]
+fn a_checksum_in_steps_reports_a_file_whose_stamp_hides_its_damage() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(&format!("({MAKE}); keel sync a keel://demo/d; keel sync keel://demo/d b; sleep 3.5"));
+    shell.run("sync keel://demo/d b");
+    let stamp =
+        || LocalEntry::at(&LocalPath::typed(&shell.path("b/x/5")).unwrap()).unwrap().map(|it| it.stamp);
+    let old_stamp = stamp();
+    shell.script("printf X | dd of=b/x/5 conv=notrunc status=none; touch -r a/x/5 b/x/5; sleep 3.5");
+    // A bit that rots moves no time, so the record gets the new stamp.
+    let files = std::fs::read_dir(shell.profile.folder().join("syncs")).unwrap().map(|it| it.unwrap().path());
+    for path in files.filter(|path| path.extension().is_none()) {
+        let mut record = Record::load(path, tempfile::tempfile().unwrap(), false, None).unwrap();
+        let mut agreed = record.get("x/5").unwrap();
+        for side in [&mut agreed.source, &mut agreed.destination] {
+            if side.stamp == old_stamp {
+                side.stamp = stamp();
+            }
+        }
+        record.note("x/5", Some(agreed));
+        record.flush().unwrap();
+    }
+    assert!(shell.run("sync keel://demo/d b").starts_with("nothing to do"));
+    let checksum = Options { checksum: true, ..Options::default() };
+    let (_, errors) = sync_with(&shell, Way::Down("b"), checksum, |_| true);
+    assert!(errors.contains("x/5: left alone"), "{errors}");
 }

@@ -13,11 +13,13 @@ use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keel_proof::call::Action;
-use keel_proof::content::{CHUNK_BYTES, CommonStart, Content};
+use keel_proof::content::{CHUNK_BYTES, CONTENT_BYTES, CommonStart, Content};
 use keel_proof::grant::room_of;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::provided::Guard;
-use keel_proof::{Blob, Condition, Key, Ledger, Metadata, Op, ProjectId, Receipt, Refusal, RequestKey, Time};
+use keel_proof::{
+    Blob, Condition, Invalid, Key, Ledger, Metadata, Op, ProjectId, Receipt, Refusal, RequestKey, Time,
+};
 use keel_wire::reply::Declined;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::watch;
@@ -88,6 +90,12 @@ impl Staged {
     /// Has the save apply only if this request has (rule X6). Pass the content through [`User::store`] first.
     pub fn after(self, earlier: Option<RequestKey>) -> Self {
         Self { earlier, ..self }
+    }
+
+    /// The same content, which takes little memory if it has been through [`User::store`]. Its bytes are then not sent again,
+    /// should the members lose them.
+    pub fn without_stored_bytes(self) -> Self {
+        if self.receipts.is_empty() { self } else { Self { bytes: Blob::default(), ..self } }
     }
 
     /// The same content, whose save has these guards.
@@ -286,6 +294,9 @@ impl User {
         loop {
             read += buffer.len() as u64;
             let size = known_size.unwrap_or(0).max(read);
+            if size > CONTENT_BYTES {
+                return Err(Error::Invalid(Invalid::Malformed("a file may have at most 4 TiB")));
+            }
             if link_room.is_some_and(|room| size > room) {
                 return Err(Error::Refused(Refusal::LinkFull));
             }

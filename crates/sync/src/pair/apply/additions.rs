@@ -16,9 +16,14 @@ use crate::upload::Ready;
 use crate::{Copied, Remote, keel_cause};
 
 impl Applier<'_> {
-    pub(super) async fn add(&self, update: &Update, to: &Remote, turn: &Turn) -> Result<Copied> {
-        let ready = self.ready(update, to).await?;
-        let addition = Addition { name: &update.name, to, ready: &ready, is_part: false, renews: false };
+    pub(super) async fn add(
+        &self,
+        update: &Update,
+        to: &Remote,
+        ready: &Ready,
+        turn: &Turn,
+    ) -> Result<Copied> {
+        let addition = Addition { name: &update.name, to, ready, is_part: false, renews: false };
         let Some(condition) = self.pair.condition_to_add(addition, &self.in_doubt).await? else {
             return self.added(&update.name, to, ready, None);
         };
@@ -36,10 +41,11 @@ impl Applier<'_> {
         &self,
         database: &Whole,
         copies: &[Update],
+        read: &[Ready],
         turn: &Turn,
     ) -> Result<Changes<Note>> {
         let top = self.pair.destination.remote().context("the destination is not in Keel")?;
-        let added = self.add_parts(top, database, copies, turn).await;
+        let added = self.add_parts(top, database, copies, read, turn).await;
         let added = added.with_context(|| top.join(&database.name).address.to_string())?;
         Ok(Vec::from_iter(added.into_iter().map(|(name, Copied { done, source, destination })| {
             (done, Some((name.to_owned(), Some(Agreed { source, destination }))))
@@ -51,10 +57,10 @@ impl Applier<'_> {
         top: &Remote,
         database: &Whole,
         copies: &'a [Update],
+        read: &[Ready],
         turn: &Turn,
     ) -> Result<Vec<(&'a str, Copied)>> {
-        let read = self.read_database(top, database, copies).await?;
-        let mut files = Vec::from_iter(copies.iter().map(|copy| &*copy.name).zip(read));
+        let mut files = Vec::from_iter(copies.iter().map(|copy| &*copy.name).zip(read.iter().cloned()));
         for log in &copies[0].logs {
             files.push((&*log.name, Ready::empty(self.user(), &top.join(&log.name)).await?));
         }
@@ -71,7 +77,7 @@ impl Applier<'_> {
                     names.push(name);
                     parts.push(Part { to, condition, save: Some(ready) });
                 }
-                None => added.push((name, self.added(name, &to, ready, None)?)),
+                None => added.push((name, self.added(name, &to, &ready, None)?)),
             }
         }
         if parts.is_empty() {
@@ -82,13 +88,13 @@ impl Applier<'_> {
         let saved = save_together(self.user(), &to, &parts, turn, note).await?;
         for ((name, part), saved) in names.into_iter().zip(parts).zip(saved) {
             let Some(ready) = part.save else { continue };
-            added.push((name, self.added(name, &part.to, ready, Some(saved))?));
+            added.push((name, self.added(name, &part.to, &ready, Some(saved))?));
         }
         Ok(added)
     }
 
     /// Without a save, the recorded version stands.
-    fn added(&self, name: &str, to: &Remote, ready: Ready, saved: Option<Saved>) -> Result<Copied> {
+    fn added(&self, name: &str, to: &Remote, ready: &Ready, saved: Option<Saved>) -> Result<Copied> {
         let mut copied = ready.copied(saved);
         if copied.destination.version.is_none() {
             let last = self.pair.record.borrow().get(name);

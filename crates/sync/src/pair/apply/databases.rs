@@ -68,12 +68,13 @@ impl Applier<'_> {
         &self,
         database: &Whole,
         copies: &[Update],
+        read: &[Ready],
         turn: &Turn,
     ) -> Result<Changes<Note>> {
         let old_logs = &copies[0].logs;
         let (copied, deleted) = match self.pair.destination.remote() {
             Some(top) => {
-                let saved = self.save_database(top, database, copies, old_logs, turn).await;
+                let saved = self.save_database(top, database, copies, old_logs, read, turn).await;
                 saved.with_context(|| top.join(&database.name).address.to_string())?
             }
             None => self.write_database(database, copies, old_logs, turn).await?,
@@ -92,12 +93,13 @@ impl Applier<'_> {
         database: &Whole,
         copies: &[Update],
         old_logs: &[Removal],
+        read: &[Ready],
         turn: &Turn,
     ) -> Result<(Vec<Copied>, Vec<Done>)> {
         let mut parts = Vec::new();
-        for (copy, ready) in copies.iter().zip(self.read_database(top, database, copies).await?) {
+        for (copy, ready) in copies.iter().zip(read) {
             let to = top.join(&copy.name);
-            parts.push(Part { to, condition: self.condition(copy.old.as_ref()), save: Some(ready) });
+            parts.push(Part { to, condition: self.condition(copy.old.as_ref()), save: Some(ready.clone()) });
         }
         for log in old_logs {
             parts.push(Part {

@@ -22,7 +22,7 @@ use crate::download::download_in_turn;
 use crate::listing::folders_above;
 use crate::local::Fate;
 use crate::order::Place;
-use crate::pass::{Changes, Job, Pass, Worker};
+use crate::pass::{Changes, Job, Pass, Replaces, Worker};
 use crate::scope::Subtrees;
 use crate::stored::is_in_history;
 use crate::turns::{Line, Need, Turn, Waits, holds_back};
@@ -55,13 +55,24 @@ impl Worker for Applier<'_> {
     type Task = Vec<Update>;
     type Note = Note;
 
-    async fn work(&self, parts: &Vec<Update>, turn: &Turn) -> Result<Changes<Note>> {
+    async fn read(&self, parts: &Vec<Update>) -> Result<Vec<Ready>> {
+        let Some(top) = self.pair.destination.remote() else { return Ok(Vec::new()) };
+        if let Some(database) = &parts[0].database {
+            let read = Box::pin(self.read_database(top, database, parts)).await;
+            return read.with_context(|| top.join(&database.name).address.to_string());
+        }
+        let to = top.join(&parts[0].name);
+        let read = Box::pin(self.ready(&parts[0], &to)).await;
+        Ok(vec![read.with_context(|| to.address.to_string())?])
+    }
+
+    async fn work(&self, parts: &Vec<Update>, read: &[Ready], turn: &Turn) -> Result<Changes<Note>> {
         let changes = match &parts[0].database {
             Some(database) if self.pair.may_only_add => {
-                Box::pin(self.add_database(database, parts, turn)).await
+                Box::pin(self.add_database(database, parts, read, turn)).await
             }
-            Some(database) => Box::pin(self.copy_database(database, parts, turn)).await,
-            None => self.update(&parts[0], turn).await.map(|change| vec![change]),
+            Some(database) => Box::pin(self.copy_database(database, parts, read, turn)).await,
+            None => self.update(&parts[0], read, turn).await.map(|change| vec![change]),
         };
         let is_new_here = self.is_download() && parts.iter().any(|part| part.old.is_none());
         if is_new_here
@@ -72,8 +83,8 @@ impl Worker for Applier<'_> {
         changes
     }
 
-    async fn note_request(&self, jobs: &[Job<Vec<Update>>], request: RequestId) -> Result<(), Error> {
-        let updates = jobs.iter().flat_map(|job| &job.task);
+    async fn note_request(&self, tasks: &[&Vec<Update>], request: RequestId) -> Result<(), Error> {
+        let updates = tasks.iter().copied().flatten();
         let logs = updates.clone().flat_map(|update| &update.logs).map(|log| &*log.name);
         self.note_all_sent(updates.map(|update| &*update.name).chain(logs), request).await
     }
@@ -167,7 +178,13 @@ impl Applier<'_> {
             }
         }
         let jobs = Vec::from_iter(sets.into_iter().map(|parts| self.job_of(parts)));
-        let pass = Pass { user: self.user(), worker: self, line: &self.line, on_job: self.on_job };
+        let pass = Pass {
+            user: self.user(),
+            worker: self,
+            line: &self.line,
+            on_job: self.on_job,
+            on_steps: &*self.pair.on_steps,
+        };
         let given_up = pass
             .run(&jobs, |result| match result {
                 Ok(changes) => changes.into_iter().for_each(|(done, note)| self.take(done, note, report)),
@@ -190,11 +207,18 @@ impl Applier<'_> {
             true if !self.pair.options.keep_going => Need::Always,
             _ => Need::None,
         };
+        let replaces = if first.source.is_folder() && self.is_unconditional {
+            Replaces::AnyMarker
+        } else if parts.iter().any(|part| part.old.as_ref().is_some_and(|old| old.size() > 0)) {
+            Replaces::Bytes
+        } else {
+            Replaces::NoBytes
+        };
         Job {
             place: first.place,
             size: first.source.size(),
             to: self.pair.destination.remote().map(|top| top.join(&first.name)),
-            may_replace: parts.iter().any(|part| part.old.as_ref().is_some_and(|old| old.size() > 0)),
+            replaces,
             is_one_request: first.database.is_none(),
             need,
             task: parts,
@@ -270,11 +294,11 @@ impl Applier<'_> {
         Ok(())
     }
 
-    async fn update(&self, update: &Update, turn: &Turn) -> Result<(Done, Note)> {
+    async fn update(&self, update: &Update, read: &[Ready], turn: &Turn) -> Result<(Done, Note)> {
         let Copied { done, source, destination } = match self.pair.destination.remote() {
             Some(top) => {
                 let to = top.join(&update.name);
-                Box::pin(self.update_in_keel(update, &to, turn))
+                Box::pin(self.update_in_keel(update, &to, &read[0], turn))
                     .await
                     .with_context(|| to.address.to_string())?
             }
@@ -293,12 +317,17 @@ impl Applier<'_> {
         Ok(Done::Local(LocalChange::Made, path, Kind::Folder))
     }
 
-    async fn update_in_keel(&self, update: &Update, to: &Remote, turn: &Turn) -> Result<Copied> {
+    async fn update_in_keel(
+        &self,
+        update: &Update,
+        to: &Remote,
+        ready: &Ready,
+        turn: &Turn,
+    ) -> Result<Copied> {
         if self.pair.may_only_add {
-            return Box::pin(self.add(update, to, turn)).await;
+            return Box::pin(self.add(update, to, ready, turn)).await;
         }
         let condition = self.condition(update.old.as_ref());
-        let ready = self.ready(update, to).await?;
         let note = |request| self.note_sent(&update.name, request);
         let saved = ready.save(self.user(), condition, turn, note).await?;
         Ok(match update.action {

@@ -1,5 +1,6 @@
 //! A sync of more names than should be held in memory. `sift` finds those that differ, and `queue` keeps them in the
-//! [order](crate::order) of their files. Each *step* is then an ordinary plan of the oldest.
+//! [order](crate::order) of their files. Those that may be the same after all are compared first, so that only changes are
+//! counted. Each *step* is then an ordinary plan of the oldest.
 //!
 //! ⚠ A step deletes nothing but a database's old log, and takes no file that has just changed. All that is left goes to
 //! one last plan, by the [shortcut](super::shortcut). So does each error that holds nothing back.
@@ -14,6 +15,7 @@ use keel_client::Class;
 use keel_proof::VersionNumber;
 
 use super::doubt::may_be_most;
+use super::judge::Action;
 use super::record::Index;
 use super::shortcut::{Haste, Trail};
 use super::{Pair, Plan, Report};
@@ -28,6 +30,9 @@ use sift::{Found, Sift};
 /// A folder is listed whole if neither side has more names than this many steps take.
 const STEPS_LISTED: usize = 3;
 
+/// No file has this version. So a name that is noted with it stays among the bookmark's others, whatever the record says.
+const NO_VERSION: VersionNumber = VersionNumber(u64::MAX);
+
 pub(super) struct Steps {
     top: LocalPath,
     in_keel: Remote,
@@ -36,8 +41,10 @@ pub(super) struct Steps {
     /// `None` if no bookmark can be left.
     trail: Option<Trail>,
     needs_a_last_plan: bool,
-    /// How many files are left to that because they have just changed.
+    /// How many files that surely differ are left to that, because they have just changed.
     recent: usize,
+    /// The names that the present step has not found to be the same.
+    differing: Vec<String>,
     /// How many files the destination had from earlier syncs, how many are the same, and how many changes were made.
     copied_files: usize,
     same_files: usize,
@@ -57,8 +64,10 @@ impl Pair<'_> {
     pub async fn plan_step(&mut self) -> Result<Plan> {
         let mut haste = Haste::IfQuicker;
         if let Some(steps) = self.steps.take() {
-            if !(steps.needs_a_last_plan && steps.fits_one_plan(self.step_names())) {
-                return self.plan_oldest(steps).await;
+            if steps.queue.has_unread()
+                || !(steps.needs_a_last_plan && steps.fits_one_plan(self.step_names()))
+            {
+                return self.plan_next(steps).await;
             }
             // The last plan may again be too large. Steps that copied little would only repeat themselves.
             (self.may_step, self.began) = (steps.made >= self.step_names(), keel_net::now().into());
@@ -102,8 +111,7 @@ impl Pair<'_> {
             !(findings.unstorable.is_empty() && findings.drafts.is_empty() && findings.asides.is_empty());
         let needs_a_last_plan = !left.is_empty() || found.recorded < index.names() || has_findings;
         if let Some(trail) = &mut trail {
-            // A version that no file has keeps an excluded name among the bookmark's others.
-            let excluded = findings.passed_over.drain(..).map(|name| (name, Some(VersionNumber(u64::MAX))));
+            let excluded = findings.passed_over.drain(..).map(|name| (name, Some(NO_VERSION)));
             left.into_iter().chain(excluded).for_each(|(name, version)| trail.note(name, version));
         }
         let work = Work { names: queue.len() as u64, bytes: found.queued_bytes };
@@ -116,6 +124,7 @@ impl Pair<'_> {
             trail,
             needs_a_last_plan,
             recent,
+            differing: Vec::new(),
             copied_files,
             same_files,
             made: 0,
@@ -131,7 +140,7 @@ impl Pair<'_> {
             let errors = errors.collect();
             return Ok(Some(Plan { errors, excluded: findings.excluded, is_idle: true, ..Plan::default() }));
         }
-        let mut plan = self.plan_oldest(steps).await?;
+        let mut plan = self.plan_next(steps).await?;
         plan.excluded.extend(&findings.excluded);
         (plan.outward_links, plan.work) = (findings.outward_links, Some(work));
         Ok(Some(plan))
@@ -168,9 +177,43 @@ impl Pair<'_> {
         Ok(Some((index, found, findings)))
     }
 
-    async fn plan_oldest(&mut self, mut steps: Steps) -> Result<Plan> {
+    async fn plan_next(&mut self, mut steps: Steps) -> Result<Plan> {
+        let mut plan = match steps.queue.has_unread() {
+            true => self.compare_unread(&mut steps).await?,
+            false => self.plan_oldest(&mut steps).await?,
+        };
+        plan.unlisted_files = steps.same_files;
+        plan.is_step = true;
+        steps.same_files = plan.unchanged();
+        self.steps = Some(steps);
+        Ok(plan.held_if_lacking())
+    }
+
+    /// A plan that only notes which files are the same. Any other waits for its turn.
+    async fn compare_unread(&mut self, steps: &mut Steps) -> Result<Plan> {
+        let mut items = Vec::new();
+        let mut taken = Vec::new();
+        while items.len() < self.step_names()
+            && let Some((spot, item)) = steps.queue.pop_unread()?
+        {
+            taken.push((spot, Vec::from_iter(item.rows.iter().map(|row| row.name.clone()))));
+            items.push(item);
+        }
+        let Plan { mut updates, disks, .. } = self.plan_items(steps, items).await?;
+        updates.retain(|update| matches!(update.action, Action::Keep(_)) && update.logs.is_empty());
+        let is_same = |name: &String| updates.binary_search_by(|update| update.name.cmp(name)).is_ok();
+        let (same, differing): (Vec<_>, Vec<_>) =
+            taken.into_iter().partition(|(_, names)| names.iter().all(is_same));
+        let same = BTreeSet::from_iter(same.into_iter().flat_map(|(_, names)| names));
+        updates.retain(|update| same.contains(&update.name));
+        steps.queue.enter_again(differing.into_iter().map(|(spot, _)| spot));
+        Ok(Plan { updates, disks, is_idle: true, ..Plan::default() })
+    }
+
+    async fn plan_oldest(&mut self, steps: &mut Steps) -> Result<Plan> {
         // The first step is the short one, so that the newest changes go together.
         let names = (steps.queue.len() + steps.recent).saturating_sub(1) % self.step_names() + 1;
+        let is_whole = steps.fits_one_plan(self.step_names());
         let mut items = Vec::new();
         while items.len() < names
             && let Some(item) = steps.queue.pop()?
@@ -178,6 +221,22 @@ impl Pair<'_> {
             item.rows.iter().for_each(|row| steps.note(row));
             items.push(item);
         }
+        let rows = items.iter().flat_map(|item| &item.rows);
+        steps.differing = Vec::from_iter(rows.map(|row| row.name.clone()));
+        let mut plan = self.plan_items(steps, items).await?;
+        if is_whole && steps.needs_a_last_plan && steps.queue.len() == 0 {
+            // Something has changed since the sifting. With the last plan, the sync can still be one pass.
+            steps.leave_to_last_plan();
+            return Ok(Plan { disks: plan.disks, is_idle: true, ..Plan::default() });
+        }
+        let same = plan.updates.iter().filter(|update| !update.is_change());
+        let same = BTreeSet::from_iter(same.map(|update| &update.name));
+        steps.differing.retain(|name| !same.contains(name));
+        (plan.strays, plan.left_behind, plan.abandoned_drafts) = Default::default();
+        Ok(plan)
+    }
+
+    async fn plan_items(&mut self, steps: &mut Steps, mut items: Vec<Item>) -> Result<Plan> {
         let mut scope = Scope::default();
         items.iter().flat_map(|item| &item.rows).for_each(|row| scope.add(&row.name));
         let (is_upload, options) = (self.source.remote().is_none(), &self.options);
@@ -202,13 +261,9 @@ impl Pair<'_> {
         self.record.get_mut().read_by(&steps.index, BTreeSet::from_iter(names.map(String::as_str)))?;
         // The sifting has found no doubt about the whole.
         self.unlisted_files = steps.copied_files;
-        let mut plan = self.plan_of(source, destination, &scope, &[]).await?;
+        let plan = self.plan_of(source, destination, &scope, &[]).await?;
         steps.needs_a_last_plan |= !plan.strays.is_empty() || !plan.left_behind.is_empty();
-        (plan.strays, plan.left_behind, plan.abandoned_drafts) = Default::default();
-        (plan.unlisted_files, plan.is_step) = (steps.same_files, true);
-        steps.same_files = plan.unchanged();
-        self.steps = Some(steps);
-        Ok(plan.held_if_lacking())
+        Ok(plan)
     }
 
     /// Call it once a step has been applied.
@@ -220,13 +275,16 @@ impl Pair<'_> {
             }
             return Ok(());
         }
-        steps.needs_a_last_plan |= !report.errors.is_empty();
         steps.made += report.copied.done.len();
         if let Some(trail) = &mut steps.trail
             && self.shorten(trail).await.is_none()
         {
             steps.trail = None;
         }
+        if !report.errors.is_empty() {
+            steps.leave_to_last_plan();
+        }
+        steps.differing.clear();
         if steps.queue.len() == 0 && !steps.needs_a_last_plan {
             return self.end_steps(steps).await;
         }
@@ -251,6 +309,20 @@ impl Pair<'_> {
 impl Steps {
     pub fn made(&self) -> usize {
         self.made
+    }
+
+    /// Whether another step has changes to make.
+    pub fn has_more(&self) -> bool {
+        self.queue.len() + self.recent > 0
+    }
+
+    /// ⚠ Has the last plan judge this step's names again. It would trust their stamps, and so miss a damaged file.
+    fn leave_to_last_plan(&mut self) {
+        self.needs_a_last_plan = true;
+        for name in std::mem::take(&mut self.differing) {
+            self.trail.iter_mut().for_each(|trail| trail.insist(name.clone(), NO_VERSION));
+        }
+        self.trail.take_if(|trail| !trail.is_short());
     }
 
     /// Whether the last plan takes over now. It takes what is queued only if the whole sync can still be one pass.

@@ -55,8 +55,21 @@ pub struct Item {
 pub struct Queue {
     file: BufWriter<File>,
     bytes: u64,
-    /// Each waiting item's time, and then its tie-breaker and offset. Once it is closed, the next is last.
-    waiting: Vec<(u64, u64)>,
+    /// Once it is sorted, the next is last.
+    waiting: Vec<Spot>,
+    /// The items that may be the same on both sides. They wait only once they are found to differ.
+    unread: Vec<Spot>,
+}
+
+/// An item's time, and then its tie-breaker and offset.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Spot(u64, u64);
+
+/// What is known of an item before its bytes are read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Likeness {
+    MayBeSame,
+    Differs,
 }
 
 impl Row {
@@ -120,7 +133,7 @@ impl Row {
 
 impl Queue {
     pub fn new(file: File) -> Self {
-        Self { file: BufWriter::new(file), bytes: 0, waiting: Vec::new() }
+        Self { file: BufWriter::new(file), bytes: 0, waiting: Vec::new(), unread: Vec::new() }
     }
 
     /// Returns the item's offset. It does not wait for a step until it is [entered](Self::enter).
@@ -131,23 +144,53 @@ impl Queue {
         Ok(offset)
     }
 
-    pub fn enter(&mut self, offset: u64, rank: Rank) {
+    pub fn enter(&mut self, offset: u64, rank: Rank, likeness: Likeness) {
         let tie = u64::from(rank.tie).min(u64::MAX >> OFFSET_BITS);
-        self.waiting.push((rank.time, tie << OFFSET_BITS | offset));
+        let spot = Spot(rank.time, tie << OFFSET_BITS | offset);
+        match likeness {
+            Likeness::MayBeSame => self.unread.push(spot),
+            Likeness::Differs => self.waiting.push(spot),
+        }
+    }
+
+    /// Has these items wait, which were [unread](Self::pop_unread).
+    pub fn enter_again(&mut self, spots: impl Iterator<Item = Spot>) {
+        self.waiting.extend(spots);
+        if self.unread.is_empty() {
+            self.sort();
+        }
     }
 
     pub fn close(&mut self) -> io::Result<()> {
-        self.waiting.sort_unstable_by(|one, other| other.cmp(one));
-        self.waiting.shrink_to_fit();
+        self.sort();
         self.file.flush()
     }
 
-    pub fn len(&self) -> usize {
-        self.waiting.len()
+    fn sort(&mut self) {
+        self.waiting.sort_unstable_by(|one, other| other.cmp(one));
+        self.waiting.shrink_to_fit();
+        self.unread.shrink_to_fit();
     }
 
+    pub fn len(&self) -> usize {
+        self.waiting.len() + self.unread.len()
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    pub fn pop_unread(&mut self) -> io::Result<Option<(Spot, Item)>> {
+        self.unread.pop().map(|spot| Ok((spot, self.read_at(spot)?))).transpose()
+    }
+
+    /// The oldest that waits, and after those any that is unread.
     pub fn pop(&mut self) -> io::Result<Option<Item>> {
-        self.waiting.pop().map(|(_, place)| self.read(place & ((1 << OFFSET_BITS) - 1))).transpose()
+        self.waiting.pop().or_else(|| self.unread.pop()).map(|spot| self.read_at(spot)).transpose()
+    }
+
+    fn read_at(&self, Spot(_, place): Spot) -> io::Result<Item> {
+        self.read(place & ((1 << OFFSET_BITS) - 1))
     }
 
     pub fn read(&self, offset: u64) -> io::Result<Item> {

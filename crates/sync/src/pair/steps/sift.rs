@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::Timestamp;
 use keel_proof::VersionNumber;
 
-use super::queue::{Item, Queue, Row};
+use super::queue::{Item, Likeness, Queue, Row};
 use crate::database::named_as_log;
 use crate::entry::TICK_SECONDS;
 use crate::listing::split;
@@ -56,6 +56,7 @@ struct Folder {
     name: String,
     offset: u64,
     need: Need,
+    likeness: Likeness,
     version: Option<VersionNumber>,
     /// That of the first item in it, which it goes before.
     earliest: Option<Rank>,
@@ -69,6 +70,7 @@ struct Files {
     /// Its folder's place on the stack.
     depth: usize,
     need: Need,
+    likeness: Likeness,
     bytes: u64,
 }
 
@@ -118,8 +120,12 @@ impl<'a> Sift<'a> {
             self.count(&name, source.as_ref(), old.as_ref(), disks);
             self.note_part(&name, source.is_some());
             let bytes = source.as_ref().map_or(0, Entry::size);
+            let likeness = match source.as_ref().zip(old.as_ref()) {
+                Some((source, old)) if source.size() == old.size() => Likeness::MayBeSame,
+                _ => Likeness::Differs,
+            };
             let (in_keel, local) = if self.is_upload() { (old, source) } else { (source, old) };
-            self.add(Row::new(name, in_keel, local.as_ref()), need, bytes)?;
+            self.add(Row::new(name, in_keel, local.as_ref()), need, likeness, bytes)?;
         }
         Ok(())
     }
@@ -219,21 +225,36 @@ impl<'a> Sift<'a> {
         !self.top.refuse_twins(&mut names).is_empty()
     }
 
-    fn add(&mut self, row: Row, need: Need, bytes: u64) -> Result<()> {
+    fn add(&mut self, row: Row, need: Need, likeness: Likeness, bytes: u64) -> Result<()> {
         if row.name.is_empty() || row.name.ends_with('/') {
             let (name, version) = (row.name.clone(), row.version());
             let folder = self.folders.last().map(|it| it.offset);
             let offset = self.found.queue.write(&Item { rows: vec![row], folder })?;
-            self.folders.push(Folder { name, offset, need, version, earliest: None, parts: HashMap::new() });
+            self.folders.push(Folder {
+                name,
+                offset,
+                need,
+                likeness,
+                version,
+                earliest: None,
+                parts: HashMap::new(),
+            });
             return Ok(());
         }
         let database = named_as_log(&row.name).map(|(database, _)| database);
         match self.files.iter_mut().find(|files| Some(&*files.rows[0].name) == database) {
             Some(files) => {
                 (files.need, files.bytes) = (files.need.max(need), files.bytes.saturating_add(bytes));
+                files.likeness = files.likeness.max(likeness);
                 files.rows.push(row);
             }
-            None => self.files.push(Files { rows: vec![row], depth: self.folders.len() - 1, need, bytes }),
+            None => self.files.push(Files {
+                rows: vec![row],
+                depth: self.folders.len() - 1,
+                need,
+                likeness,
+                bytes,
+            }),
         }
         Ok(())
     }
@@ -256,8 +277,8 @@ impl<'a> Sift<'a> {
         }
     }
 
-    fn close_files(&mut self, Files { rows, depth, need, bytes }: Files) -> Result<()> {
-        self.found.recent += usize::from(need == Need::LastPlan);
+    fn close_files(&mut self, Files { rows, depth, need, likeness, bytes }: Files) -> Result<()> {
+        self.found.recent += usize::from(need == Need::LastPlan && likeness == Likeness::Differs);
         match need {
             Need::Nothing => self.found.same_files += rows.len(),
             Need::Delete | Need::LastPlan => rows.iter().for_each(|row| self.leave(&row.name, row.version())),
@@ -265,7 +286,7 @@ impl<'a> Sift<'a> {
                 let folder = &mut self.folders[depth];
                 folder.earliest = Some(folder.earliest.map_or(rank, |earliest| earliest.min(rank)));
                 let offset = self.found.queue.write(&Item { rows, folder: Some(folder.offset) })?;
-                self.found.queue.enter(offset, rank);
+                self.found.queue.enter(offset, rank, likeness);
                 self.found.queued_bytes = self.found.queued_bytes.saturating_add(bytes);
             }
         }
@@ -279,7 +300,9 @@ impl<'a> Sift<'a> {
         let first = own.into_iter().chain(folder.earliest).min();
         match (folder.need, first) {
             (Need::Nothing, _) => {}
-            (Need::Step(_) | Need::LastPlan, Some(first)) => self.found.queue.enter(folder.offset, first),
+            (Need::Step(_) | Need::LastPlan, Some(first)) => {
+                self.found.queue.enter(folder.offset, first, folder.likeness)
+            }
             _ => self.leave(&folder.name, folder.version),
         }
         if let Some(above) = self.folders.last_mut() {

@@ -21,7 +21,7 @@ use super::batch::Batch;
 use super::cat::{Bytes, require_a_file, write_out};
 use super::consent::Consent;
 use super::exit::usage;
-use super::folder::{Picking, line, tell_findings};
+use super::folder::{Picking, line, tell_findings, teller_of_steps};
 use super::progress::Progress;
 use super::user_ctx::UserCtx;
 use labels::Labels;
@@ -189,7 +189,8 @@ async fn copy(
         }
     }
     let progress = Progress::of(transfers.iter().map(Transfer::size));
-    let copier = Copier { user, labels: &labels, links: &links, on_job: &|| progress.count_one() };
+    let on_steps = &teller_of_steps(user_ctx);
+    let copier = Copier { user, labels: &labels, links: &links, on_job: &|| progress.count_one(), on_steps };
     let take = |done: Result<Done>| {
         if let Ok(Done::Saved(to, _)) = &done {
             tries.saved.extend(stamps.remove_entry(&to.path));

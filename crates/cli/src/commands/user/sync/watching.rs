@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use keel_sync::{Excludes, Round, Watch};
+use keel_sync::{Crowded, Excludes, Round, Watch};
 use serde_json::json;
 
 use crate::commands::stop::Stop;
@@ -80,11 +80,15 @@ pub async fn run(
     tokio::select! { result = work => result, result = twice => result }
 }
 
+fn is_outage(error: &anyhow::Error) -> bool {
+    is_unavailable(error) && !error.is::<Crowded>()
+}
+
 impl Teller<'_> {
     fn tell_round(&mut self, watch: &Watch, mut round: Round) -> Result<()> {
         self.tell_done(&mut round)?;
         let errors = round.report.errors;
-        if !errors.iter().any(is_unavailable) && self.cut_off_since.take().is_some() {
+        if !errors.iter().any(is_outage) && self.cut_off_since.take().is_some() {
             tell(self.user_ctx, "the servers answer again", json!({ "cut_off": false }));
         }
         if round.is_scan {
@@ -106,7 +110,7 @@ impl Teller<'_> {
     }
 
     fn tell_error(&mut self, error: anyhow::Error) {
-        if !is_unavailable(&error) {
+        if !is_outage(&error) {
             if self.told.insert(format!("{error:#}")) {
                 warn(&error, self.user_ctx.json);
             }

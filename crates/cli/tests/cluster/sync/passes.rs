@@ -1,0 +1,95 @@
+//! A pass reads each source once, opens its bundle last, and says when it is not one step.
+
+use std::io::Write;
+use std::process::Stdio;
+
+use super::noise;
+use super::watching::in_keel;
+use crate::harness::{Cluster, Process};
+use crate::projects::Shell;
+
+const IN_STEPS: &str = "in several steps";
+
+/// DS1, CN1 and CN3. The pipe stands for a slow file.
+#[test]
+fn nothing_is_staged_while_a_source_is_being_read() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("job/log", &noise(2, 1)[..500_000]);
+    shell.script("echo old | keel cp - keel://demo/d/log");
+    let size = || shell.json("project show demo", "live_bytes");
+    let before = size();
+    let mut command = shell.command("cp -r --yes job /dev/stdin keel://demo/d/");
+    let mut copy = Process(command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap());
+    let bytes = noise(1, 40);
+    copy.0.stdin.as_mut().unwrap().write_all(&bytes).unwrap();
+    assert!(before[0].is_u64() && size() == before, "a bundle counts in its project's size");
+    shell.script("echo new | keel cp - keel://demo/d/log");
+    assert!(copy.0.wait().unwrap().success());
+    assert!(in_keel(&shell, "d/stdin") == Some(bytes) && in_keel(&shell, "d/log") == shell.read("job/log"));
+}
+
+/// DS1.
+#[test]
+fn a_pass_that_must_take_turns_says_so_and_reads_no_pipe_again() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("job/out", noise(1, 2));
+    shell.script("keel project set demo --keep-versions 0 --quota 3MB --yes; keel cp -r job keel://demo/d");
+    shell.write("job/out", noise(2, 2));
+    let said = shell.script("echo rows | keel cp -r --yes job /dev/stdin keel://demo/d/ 2>&1");
+    assert!(said.contains(IN_STEPS) && said.contains("the quota has no room"), "{said}");
+    assert_eq!(shell.run("cat keel://demo/d/stdin"), "rows\n");
+    assert!(in_keel(&shell, "d/out") == shell.read("job/out"));
+}
+
+/// CN2.
+#[test]
+fn copies_into_one_folder_share_no_name_in_their_bundles() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir -p job/data job/new; touch job/data/first; keel cp -r --exclude new job keel://demo/d",
+    );
+    for (mode, copy) in [("750", "cp -r"), ("700", "sync --force")] {
+        shell.script(&format!(
+            "touch job/data/{mode} job/{mode}; mkdir job/new/{mode}; chmod {mode} job/data"
+        ));
+        shell.script(&format!("keel {copy} job keel://demo/d; keel cp -r keel://demo/d {mode}"));
+        assert_eq!(shell.script(&format!("stat -c %a {mode}/data")).trim(), mode);
+        let made_by = |name: &str| shell.json(&format!("stat keel://demo/d/{name}"), "request").remove(0);
+        let bundle = made_by(mode);
+        assert_eq!(
+            [made_by(&format!("data/{mode}")), made_by(&format!("new/{mode}/"))],
+            [bundle.clone(), bundle.clone()]
+        );
+        assert_ne!(made_by("data/"), bundle);
+    }
+}
+
+/// DS2.
+#[test]
+fn a_pass_whose_folder_spans_rings_says_so() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel admin split --at demo/m --yes; mkdir -p job/a job/b; touch job/a/out job/b/done");
+    for copy in ["sync", "cp -r"] {
+        let said = shell.script(&format!("keel {copy} job/ keel://demo/ 2>&1"));
+        assert_eq!(said.matches("its folder spans several rings").count(), 1, "{said}");
+        let said = shell.script(&format!("keel {copy} job keel://demo/job 2>&1"));
+        assert!(!said.contains(IN_STEPS), "{said}");
+    }
+}
+
+/// BG4.
+#[test]
+fn a_file_over_the_limit_is_refused_before_it_is_read() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(&format!("mkdir job; touch job/done; truncate -s {} job/image", (1_u64 << 42) + 1));
+    for copy in ["cp job/image", "cp -r job", "sync job", "publish job"] {
+        let said = shell.script(&format!("! timeout 100 keel {copy} keel://demo/d 2>&1"));
+        assert!(said.contains("at most 4 TiB"), "{copy}: {said}");
+    }
+    assert_eq!(shell.run("ls keel://demo"), "hello.txt\n");
+}

@@ -1,0 +1,176 @@
+//! One try at making all of a step's changes in one block (rule U5).
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use keel_client::{Bundle, Certified, Class, Error, Pick, Recency};
+use keel_proof::{Outcome, Refusal};
+use tokio::sync::watch::Sender;
+
+use super::{Changes, InSteps, Pass, Pending, Replaces, Worker};
+use crate::turns::{Staging, Waits};
+use crate::{Remote, keel_cause};
+
+const STATS_AT_ONCE: usize = 64;
+
+/// No condition has failed, so it is no conflict.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "nothing of it was saved, because other copies or saves of the same names kept coming between; try again"
+)]
+pub struct Crowded;
+
+/// The result of each job that has begun, with its index.
+type Results<Note> = Vec<(usize, Result<Changes<Note>>)>;
+
+pub enum Tried<Note> {
+    Ended(Results<Note>),
+    Overtaken,
+    TooLarge,
+    /// Its jobs must take turns.
+    Unfit(InSteps),
+}
+
+impl<W: Worker> Pass<'_, W> {
+    pub(super) async fn try_bundle(&self, jobs: &[Pending<'_, W::Task>], tries_left: u32) -> Tried<W::Note> {
+        let Some((bundle, folder)) = folder_of(jobs).and_then(|it| self.user.bundle(&it.key()).zip(Some(it)))
+        else {
+            return Tried::Unfit(InSteps::SpansRings);
+        };
+        let staging = Staging::of(&bundle);
+        let (mut results, early) = self.stage(&bundle, &staging, jobs).await;
+        let is_stopped = *staging.is_stopped.borrow() || results.len() < jobs.len();
+        let changes = results.iter().flat_map(|(_, result)| result).flatten();
+        let staged = changes.filter(|(done, _)| done.saved().is_some()).count();
+        let published = match early {
+            Some(Ok(outcome)) => Some(Ok(outcome)),
+            Some(Err(error)) if error.class() == Class::Unavailable => Some(Err(error)),
+            _ if is_stopped => None,
+            _ if staged == 0 => return Tried::Ended(results),
+            _ => Some(self.publish(&bundle, jobs, staged).await),
+        };
+        let mut failure = match published {
+            Some(Ok(outcome)) => {
+                let changes = results.iter_mut().flat_map(|(_, result)| result).flatten();
+                let saves = changes.filter_map(|(done, _)| done.saved_mut());
+                saves.for_each(|saved| saved.certificate = (*outcome.certificate).clone());
+                return Tried::Ended(results);
+            }
+            Some(Err(error)) => Err::<(), _>(error).with_context(|| folder.address.to_string()).err(),
+            None => None,
+        };
+        let errors = || results.iter().filter_map(|(_, result)| result.as_ref().err()).chain(&failure);
+        let is_cut_off = errors().filter_map(keel_cause).any(|error| error.class() == Class::Unavailable);
+        if staged > 0 && !is_cut_off {
+            // It ends by itself otherwise.
+            _ = bundle.abandon().await;
+        }
+        match errors().find_map(refusal_of_a_bundle).filter(|_| !is_cut_off) {
+            Some(Refusal::Overtaken | Refusal::Outdated) if tries_left > 1 => return Tried::Overtaken,
+            Some(Refusal::Overtaken | Refusal::Outdated) => {
+                failure = Some(anyhow::Error::new(Crowded).context(folder.address.to_string()));
+            }
+            Some(Refusal::TooMuchToPublish) => return Tried::TooLarge,
+            Some(Refusal::SpansRings) => return Tried::Unfit(InSteps::SpansRings),
+            // What is staged counts in full, beside all that it will replace.
+            Some(Refusal::Quota) if self.replaces_a_file(jobs).await => return Tried::Unfit(InSteps::NoRoom),
+            _ => {}
+        }
+        self.line.borrow_mut().stop();
+        for (_, result) in results.iter_mut().filter(|(_, result)| result.is_ok()) {
+            *result = Err(Waits.into());
+        }
+        if let Some(((_, first), failure)) = results.first_mut().zip(failure) {
+            *first = Err(failure);
+        }
+        Tried::Ended(results)
+    }
+
+    async fn replaces_a_file(&self, jobs: &[Pending<'_, W::Task>]) -> bool {
+        let replacing = jobs.iter().filter(|it| it.job.replaces == Replaces::Bytes);
+        let keys = replacing.flat_map(|it| &it.job.to).map(Remote::key);
+        let looks = stream::iter(Vec::from_iter(keys)).map(async |key| {
+            let latest = self.user.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await;
+            latest.is_ok_and(|latest| latest.value.is_some_and(|version| version.content.is_some()))
+        });
+        looks.buffer_unordered(STATS_AT_ONCE).any(async |is_live| is_live).await
+    }
+
+    /// Stages each job. Once all have sent their requests, it also asks for the bundle to be published, which saves a round
+    /// trip. ⚠ The ring does that only if it has staged every one.
+    async fn stage(
+        &self,
+        bundle: &Bundle,
+        staging: &Arc<Staging>,
+        jobs: &[Pending<'_, W::Task>],
+    ) -> (Results<W::Note>, Option<Result<Certified<Outcome>, Error>>) {
+        let has_ended = Sender::new(false);
+        let mut results = Vec::new();
+        let stage_all = async {
+            let mut running = jobs.iter().enumerate().map(|(at, pending)| {
+                let turn = self.line.borrow_mut().join_bundle(staging);
+                (pending.size_to_send(), async move { (at, self.run_one(pending, turn).await) })
+            });
+            keel::raw::run_jobs(&mut running, |(at, result)| {
+                let class = result.as_ref().err().and_then(keel_cause).map(Error::class);
+                results.push((at, result));
+                class
+            })
+            .await;
+            has_ended.send_replace(true);
+        };
+        let publish_early = async {
+            // A project's top has no marker.
+            let changes =
+                jobs.iter().flat_map(|it| &it.job.to).filter(|to| !to.address.path.is_empty()).count();
+            let (mut sent, mut has_ended) = (staging.sent.subscribe(), has_ended.subscribe());
+            tokio::select! {
+                biased;
+                _ = has_ended.wait_for(|has| *has) => return None,
+                _ = sent.wait_for(|sent| *sent == changes), if jobs.iter().all(|it| it.job.is_one_request) => {}
+            }
+            Some(self.publish(bundle, jobs, changes).await)
+        };
+        let ((), early) = tokio::join!(stage_all, publish_early);
+        (results, early)
+    }
+
+    async fn publish(
+        &self,
+        bundle: &Bundle,
+        jobs: &[Pending<'_, W::Task>],
+        changes: usize,
+    ) -> Result<Certified<Outcome>, Error> {
+        let update = bundle.prepare(changes as u32)?;
+        let tasks = Vec::from_iter(jobs.iter().map(|it| &it.job.task));
+        self.worker.note_request(&tasks, update.request_key().id).await?;
+        let outcome = self.user.submit(&update).await?;
+        outcome.saved().map(|_| outcome)
+    }
+}
+
+/// The deepest folder in Keel that holds all that these jobs save.
+fn folder_of<T>(jobs: &[Pending<T>]) -> Option<Remote> {
+    let first = jobs.first()?.job.to.as_ref()?;
+    let mut folder = &*first.address.path;
+    for Pending { job, .. } in jobs {
+        let path = &job.to.as_ref()?.address.path;
+        while !path.starts_with(folder) || !(folder.is_empty() || folder.ends_with('/')) {
+            folder =
+                &folder[..folder.strip_suffix('/').unwrap_or(folder).rfind('/').map_or(0, |slash| slash + 1)];
+        }
+    }
+    Some(Remote { address: first.address.with_path(folder), ..*first })
+}
+
+/// `None` unless the error may have come only of sending the jobs as one bundle.
+fn refusal_of_a_bundle(error: &anyhow::Error) -> Option<Refusal> {
+    use Refusal::*;
+    match keel_cause(error)? {
+        Error::Refused(refusal @ (Overtaken | Outdated | TooMuchToPublish | SpansRings | Quota)) => {
+            Some(*refusal)
+        }
+        _ => None,
+    }
+}
