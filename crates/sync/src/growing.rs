@@ -1,4 +1,6 @@
-//! Saves and fetches a file that a program may be appending to.
+//! Saves and fetches a file that a program may be writing to.
+
+mod moment;
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
@@ -52,6 +54,9 @@ pub async fn stage_start(
     write_back(before.path.to_path()).await?;
     let entry = before.clone();
     let staged = match large {
+        Some(file) if !entry.is_settled => {
+            return Box::pin(moment::stage(user, key, file, &entry.path, md5)).await;
+        }
         Some(file) => {
             let mut sent = blake3::Hasher::new();
             let start = tokio::fs::File::from_std(file.try_clone()?).take(entry.stamp.size);

@@ -26,4 +26,4 @@ pub(crate) use still::{Still, pin_recent};
 pub(crate) use walk::Purpose;
 pub(crate) use walk::Walk;
 pub use write::sync_folder;
-pub(crate) use writers::may_change_unseen;
+pub(crate) use writers::{await_write, may_change_unseen};

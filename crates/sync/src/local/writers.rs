@@ -89,8 +89,7 @@ pub(crate) fn may_change_unseen(file: &File) -> bool {
     // A writer that is about to open the file must not wait for what follows.
     _ = control(file, libc::F_SETLEASE, libc::F_UNLCK);
     if writer != Writer::Absent {
-        // This takes the lock that a write holds, so it works on another user's file too. Its answer does not matter.
-        _ = rustix::fs::seek(file, SeekFrom::Data(i64::MAX as u64));
+        await_write(file);
     }
     let began_after = Timestamp::from(keel_net::now()).seconds - LONGEST_WRITE_SECONDS;
     is_on(file, &IN_MEMORY)
@@ -99,6 +98,12 @@ pub(crate) fn may_change_unseen(file: &File) -> bool {
             Writer::Absent => false,
             Writer::Unknown => !file.metadata().is_ok_and(|it| it.ctime() < began_after),
         }
+}
+
+/// Waits for a buffered write that is under way.
+pub(crate) fn await_write(file: &File) {
+    // This takes the lock that a write holds, so it works on another user's file too. Its answer does not matter.
+    _ = rustix::fs::seek(file, SeekFrom::Data(i64::MAX as u64));
 }
 
 fn is_on(file: &File, types: &[u32]) -> bool {

@@ -65,12 +65,12 @@ pub struct Args {
     #[arg(short, long)]
     checksum: bool,
     /// Go on past a file that cannot be copied, and save each as soon as it can be. A marker may then arrive without its output.
-    #[arg(short, long, conflicts_with = "watch")]
+    #[arg(short, long)]
     keep_going: bool,
     /// Go on until stopped, and carry over each change at the source.
     #[arg(short, long, conflicts_with = "dry_run")]
     watch: bool,
-    /// Save a local file that stays open this often. One that is closed is saved more often only for the sake of a later change.
+    /// Save a local file that stays open this often. One that is closed is saved more often only for the sake of a later change, and never with --keep-going.
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = period, requires = "watch")]
     every: Duration,
     /// Compare all the files this often, to find what was written through NFS or mmap [default: from 1 minute to 1

@@ -526,3 +526,106 @@ fn a_file_keeps_its_old_name_while_it_waits_however_it_is_moved_on() {
     }
     assert!(["d/first", "d/second", "d/third"].iter().any(|name| in_keel(&shell, name).is_some()));
 }
+
+/// US1. As in a WAV or HDF5 file, the header tells how much follows.
+#[test]
+fn a_file_whose_header_changes_as_it_grows_is_sent_while_it_does() {
+    let cluster = Cluster::start();
+    let (shell, is_done) = (Shell::new(&cluster), AtomicBool::new(false));
+    let start = [&12_000_000_u64.to_le_bytes()[..], &noise(1, 12)[8..]].concat();
+    shell.write("a/take", &start);
+    let _up = watch(&shell, "up", "--every 0.2 a keel://demo/d");
+    let take = File::options().write(true).open(shell.path("a/take")).unwrap();
+    let versions = || shell.json("log keel://demo/d/take", "version");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for size in (1..10_000)
+                .map(|turn| 12_000_000_u64 + 8 * turn)
+                .take_while(|_| !is_done.load(Ordering::Relaxed))
+            {
+                take.write_all_at(&size.to_le_bytes(), size - 8).unwrap();
+                take.write_all_at(&size.to_le_bytes(), 0).unwrap();
+                std::thread::sleep(std::time::Duration::from_millis(30));
+            }
+        });
+        eventually("the open file has four versions", || versions().len() >= 4);
+        is_done.store(true, Ordering::Relaxed);
+    });
+    let last = shell.read("a/take").unwrap();
+    for version in versions() {
+        let bytes =
+            shell.command(&format!("cat --version {version} keel://demo/d/take")).output().unwrap().stdout;
+        let told = u64::from_le_bytes(bytes[..8].try_into().unwrap()) as usize;
+        assert!(
+            [told, told + 8].contains(&bytes.len()),
+            "the header tells of {told} of {} bytes",
+            bytes.len()
+        );
+        assert!(last[8..].starts_with(&bytes[8..]));
+    }
+}
+
+/// US1. The journal is beside the file that the link leads to, so no round lists it.
+#[test]
+fn a_watch_names_a_file_that_it_cannot_read_in_one_state() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("x.db", [&b"SQLite format 3\0"[..], &[0; 496]].concat());
+    shell.script("mkdir a; ln -s ../x.db a; echo old page > x.db-journal");
+    let _up = watch(&shell, "up", "--every 0.2 --follow-links a keel://demo/d");
+    says(&shell, "up", "keel://demo/d/x.db: its log");
+}
+
+/// US2 and US3.
+#[test]
+fn a_watch_that_keeps_going_holds_nothing_back_and_saves_no_file_more_often_than_asked() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir a; echo 0 > a/preview; echo rows > a/$(printf 'bad\\377')");
+    shell.script("echo mine > a/paper; echo theirs | keel cp - keel://demo/d/paper");
+    let up = watch(&shell, "up", "--keep-going --every 1h a keel://demo/d");
+    for frame in ["1", "2", "3"] {
+        shell.write("a/preview", frame);
+        pass_a_round(&shell, frame);
+    }
+    assert_eq!(shell.run("cat keel://demo/d/preview"), "0\n");
+    assert_eq!((stop(up), shell.run("cat keel://demo/d/preview")), (Some(1), "3".into()));
+}
+
+/// US7.
+#[test]
+fn a_watch_outlasts_a_profile_that_cannot_be_written() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write(
+        "script",
+        "mkdir laptop; mount -t tmpfs -o size=4m disk laptop; cp -a $KEEL_HOME laptop/profile
+         echo 1 | keel cp - keel://demo/d/1
+         KEEL_HOME=$PWD/laptop/profile keel sync --watch keel://demo/d laptop/in > log 2>&1 & watch=$!
+         trap 'kill $watch' EXIT
+         waits_for() { until \"$@\"; do kill -0 $watch; sleep 0.1; done; }
+         waits_for grep -q watching log
+         ! cat /dev/zero > laptop/filler
+         echo 2 | keel cp - keel://demo/d/2; waits_for grep -q 'cannot write to the profile' log
+         rm laptop/filler; echo 3 | keel cp - keel://demo/d/3
+         waits_for test -e laptop/in/2 -a -e laptop/in/3",
+    );
+    shell.script("timeout 200 unshare --mount sh -ex script");
+}
+
+/// US4.
+#[test]
+fn a_watch_goes_on_once_its_project_is_accepted() {
+    let cluster = Cluster::start();
+    let (owner, member) = (Shell::new(&cluster), Shell::elsewhere(&cluster));
+    owner.run("project create trial --private --no-recovery-key");
+    member.write("a/frame", "1");
+    let mut command = member.command("sync --watch a keel://trial/d");
+    command.stdout(std::process::Stdio::null()).stderr(File::create(member.path("up")).unwrap());
+    let _up = Process(command.spawn().unwrap());
+    says(&member, "up", "keel project accept");
+    member.run("project accept trial --unchecked");
+    eventually("the frame is saved", || {
+        owner.command("stat keel://trial/d/frame").output().unwrap().status.success()
+    });
+}

@@ -203,9 +203,10 @@ impl Applier<'_> {
     fn job_of(&self, parts: Vec<Update>) -> Job<Vec<Update>> {
         let first = &parts[0];
         let need = match first.is_copy() && first.attributes.kind == Kind::File {
+            true if self.pair.options.keep_going => Need::None,
             true if self.pair.is_watched => Need::UnlessChanged,
-            true if !self.pair.options.keep_going => Need::Always,
-            _ => Need::None,
+            true => Need::Always,
+            false => Need::None,
         };
         let replaces = if first.source.is_folder() && self.is_unconditional {
             Replaces::AnyMarker

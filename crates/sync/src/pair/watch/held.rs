@@ -99,6 +99,11 @@ impl Held {
         later.into_keys().collect()
     }
 
+    /// Those of these names that changed while they were last read.
+    pub fn unsent_among(&self, due: &Names) -> BTreeSet<String> {
+        self.unsent.iter().filter(|name| due.contains_key(*name)).cloned().collect()
+    }
+
     pub fn has_postponed(&self) -> bool {
         !self.postponed.is_empty()
     }
@@ -180,6 +185,7 @@ mod tests {
     use super::*;
     use crate::Entry;
     use crate::pair::plan::Removal;
+    use crate::pair::watch::schedule::Order;
 
     /// Each round for one of the first two plans the delete of the third too, and so puts off its own turn.
     #[test]
@@ -188,7 +194,7 @@ mod tests {
         let lock = tempfile::tempfile().unwrap();
         let mut record = Record::load(folder.path().join("record"), lock, false, None).unwrap();
         let (began, mut held, mut schedule) =
-            (Instant::now(), Held::default(), Schedule::new(Duration::ZERO));
+            (Instant::now(), Held::default(), Schedule::new(Duration::ZERO, Order::OfCloses));
         let at = |second| began + Duration::from_secs(second);
         for (name, failed) in [("first", 20), ("second", 27), ("changed", 28)] {
             schedule.note(name.into(), Event::Failed(at(failed)), began);

@@ -26,7 +26,7 @@ use crate::{Exclusions, OutwardLink};
 use changes::{Changes, local_file};
 use held::{Held, Planned};
 use pins::Pins;
-use schedule::{Event, Names, Schedule};
+use schedule::{Event, Names, Order, Schedule};
 use view::{View, list_both};
 
 /// By default, scans are this many times as far apart as one takes, within the two bounds.
@@ -68,11 +68,12 @@ impl<'a> Watch<'a> {
         pair.is_watched = true;
         pair.may_only_add = matches!(destination, View::Hidden(_));
         let now = Instant::now();
+        let order = if pair.options.keep_going { Order::Any } else { Order::OfCloses };
         let changes = Changes {
             source,
             top: pair.top.clone(),
             excludes: pair.options.excludes.clone(),
-            schedule: Schedule::new(every),
+            schedule: Schedule::new(every, order),
             next_scan: now,
             blind_since: Some(now),
             needs_scan: true,
@@ -164,6 +165,8 @@ impl<'a> Watch<'a> {
     }
 
     async fn catch_up(&mut self) -> Result<()> {
+        // The user may have accepted the project since, or seen a newer state.
+        self.pair.session.profile.recall(self.pair.session.user)?;
         if let View::Hidden(known) = &mut self.destination {
             let eras = self.pair.fresh_eras().await?;
             self.changes.needs_scan |= eras != *known;
@@ -194,12 +197,13 @@ impl<'a> Watch<'a> {
         }
         let mut plan = self.pair.plan_of(source, destination, scope, &unready).await?;
         // The name that could not be judged may come before any other.
-        if plan.lacks_a_file || plan.errors.iter().any(holds_back) {
+        let keeps_order = !self.pair.options.keep_going;
+        if keeps_order && (plan.lacks_a_file || plan.errors.iter().any(holds_back)) {
             plan.hold_all();
             plan.errors.push(Waits.into());
         }
         match self.changes.source {
-            View::Local(_) => order::by_closes(&mut plan.updates, &self.changes.schedule),
+            View::Local(_) if keeps_order => order::by_closes(&mut plan.updates, &self.changes.schedule),
             _ => self.pair.give_places(&mut plan.updates).await?,
         }
         Ok(plan)
@@ -208,6 +212,7 @@ impl<'a> Watch<'a> {
     async fn apply(&mut self, mut plan: Plan, due: &Names, oldest: Instant, round: &mut Round) {
         let since = |name: &str| due.get(name).copied().unwrap_or(oldest);
         let Self { pair, changes, held, destination, .. } = self;
+        let retried = held.unsent_among(due);
         let later = held.restrict(&mut plan, pair.record.get_mut(), &changes.schedule, due);
         later.iter().for_each(|name| changes.schedule.end_rest(name));
         changes.try_again(later.iter().map(|name| (name.clone(), since(name))).collect(), None);
@@ -233,7 +238,10 @@ impl<'a> Watch<'a> {
             changes.try_again(planned, None);
         }
         round.report.errors.extend(pair.record.get_mut().flush().err());
-        let tells_of_changed = changes.schedule.is_hurried || held.has_postponed();
+        // A file that changes while it is read is named if that happens twice in a row.
+        let tells_of_changed = changes.schedule.is_hurried
+            || held.has_postponed()
+            || !retried.is_disjoint(&held.unsent_among(due));
         round.report.errors.retain(|error| tells_of_changed || !error.is::<Changed>());
         if let View::Local(Some(notices)) = &mut changes.source
             && std::mem::take(&mut notices.is_at_limit)

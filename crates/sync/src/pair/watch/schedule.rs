@@ -63,8 +63,17 @@ struct Change {
 /// Names as [`Scope::add`](crate::scope::Scope::add) takes them, each with the time of its oldest change.
 pub type Names = BTreeMap<String, Instant>;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Order {
+    /// No change goes before a file that was closed before it began.
+    OfCloses,
+    /// Each name goes when it is due itself.
+    Any,
+}
+
 pub struct Schedule {
     every: Duration,
+    order: Order,
     waiting: BTreeMap<String, Change>,
     /// The names that the present round has taken, which may yet fail.
     taken: BTreeMap<String, Change>,
@@ -78,9 +87,10 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(every: Duration) -> Self {
+    pub fn new(every: Duration, order: Order) -> Self {
         Self {
             every,
+            order,
             waiting: BTreeMap::new(),
             taken: BTreeMap::new(),
             notices: 0,
@@ -142,8 +152,11 @@ impl Schedule {
 
     /// The waiting names that later changes wait for, each with the number of its last notice.
     pub fn closed(&self) -> impl Iterator<Item = (&String, u64)> {
-        let closed = self.waiting.iter().filter(|(_, change)| change.is_closed());
-        closed.map(|(name, change)| (name, change.last_notice))
+        self.awaited().map(|(name, change)| (name, change.last_notice))
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = (&String, &Change)> {
+        self.waiting.iter().filter(|(_, change)| self.order == Order::OfCloses && change.is_closed())
     }
 
     /// The open files that have not been written since another was closed. ⚠ Each may have been closed before that one, since
@@ -158,7 +171,7 @@ impl Schedule {
 
     /// Whether a round takes the doubtful files. It does not if the user has asked for open files to wait long.
     pub fn sends_doubtful(&self) -> bool {
-        self.every <= CLOSE_PATIENCE
+        self.order == Order::OfCloses && self.every <= CLOSE_PATIENCE
     }
 
     /// Whether a round that `began` to wait should wait on.
@@ -199,7 +212,8 @@ impl Schedule {
     pub fn has_been_replaced(&self, name: &str) -> bool {
         let is_new =
             |change: &Change| matches!(change.closing, Closing::Closed(Some(_)) | Closing::MovedIn(_));
-        self.taken.get(name).is_some_and(|taken| taken.closing != Closing::Open)
+        self.order == Order::OfCloses
+            && self.taken.get(name).is_some_and(|taken| taken.closing != Closing::Open)
             && self.waiting.get(name).is_some_and(is_new)
     }
 
@@ -228,10 +242,9 @@ impl Schedule {
 
     /// Takes what is due, and with it every file that may have been closed, even one that rests or has failed.
     pub fn take_due(&mut self, now: Instant) -> Names {
-        let closed = self.waiting.iter().filter(|(_, change)| change.is_closed());
         let due = self
             .due(now)
-            .chain(closed.map(|(name, change)| (name, change.since)))
+            .chain(self.awaited().map(|(name, change)| (name, change.since)))
             .chain(self.doubtful().filter(|_| self.sends_doubtful()));
         let due = Names::from_iter(due.map(|(name, since)| (name.clone(), since)));
         self.taken = self.waiting.extract_if(.., |name, _| due.contains_key(name)).collect();
@@ -325,7 +338,7 @@ mod tests {
     /// The second at which each name is taken, given the second of each event.
     fn taken(events: &[(u64, &str, Event)]) -> Vec<(u64, String)> {
         let (start, mut schedule, mut taken) =
-            (Instant::now(), Schedule::new(Duration::from_secs(5)), Vec::new());
+            (Instant::now(), Schedule::new(Duration::from_secs(5), Order::OfCloses), Vec::new());
         for second in 0..60 {
             let now = start + Duration::from_secs(second);
             for (_, name, event) in events.iter().filter(|event| event.0 == second) {

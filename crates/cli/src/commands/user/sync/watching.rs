@@ -17,6 +17,9 @@ use crate::commands::user::user_ctx::UserCtx;
 /// A lag of this much is told in words, and told again this often. JSON has the lag after every round.
 const TOLD_LAG: Duration = Duration::from_secs(30);
 
+/// The pause between two tries at a profile that cannot be written.
+const PROFILE_PAUSE: Duration = Duration::from_secs(1);
+
 /// Says each thing once, however many rounds meet it.
 struct Teller<'a> {
     user_ctx: &'a UserCtx,
@@ -48,6 +51,7 @@ pub async fn run(
                     return Err(error);
                 }
                 teller.tell_error(error);
+                teller.await_profile(&mut first).await.unwrap_or_else(|error| batch.add_error(error));
                 teller.tell_lag(&watch, Duration::ZERO).unwrap_or_else(|error| batch.add_error(error));
                 continue;
             }
@@ -60,6 +64,7 @@ pub async fn run(
             {
                 return Err(error);
             }
+            teller.await_profile(&mut first).await.unwrap_or_else(|error| batch.add_error(error));
             teller.tell_round(&watch, round).unwrap_or_else(|error| batch.add_error(error));
         }
         watch.hurry().await?;
@@ -85,6 +90,17 @@ fn is_outage(error: &anyhow::Error) -> bool {
 }
 
 impl Teller<'_> {
+    /// ⚠ Nothing is shown until it is in the profile. So a full disk is waited for, as an outage is, until a signal comes.
+    async fn await_profile(&mut self, stop: &mut Stop) -> Result<()> {
+        while let Err(error) = self.user_ctx.session().remember() {
+            if tokio::time::timeout(PROFILE_PAUSE, stop.signalled()).await.is_ok() {
+                return Err(error);
+            }
+            self.tell_error(error);
+        }
+        Ok(())
+    }
+
     fn tell_round(&mut self, watch: &Watch, mut round: Round) -> Result<()> {
         self.tell_done(&mut round)?;
         let errors = round.report.errors;
