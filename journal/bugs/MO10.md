@@ -12,7 +12,7 @@ A name that was born after the cut was left alone on both sides, so Keel kept it
 
 Such a name counts as absent, so `publish` and `sync --delete` delete it in Keel. [The sweep](MO2.md) also drops a name that went between the reading and its cut.
 
-A sync by the shortcut still leaves for the next sync a removal that only its last survey has found.
+A sync by the shortcut then still left for the next sync a removal that only its last survey had found. That was [TL6](TL6.md).
 
 ## Tests
 

@@ -6,11 +6,11 @@
 
 mod sweep;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use keel_client::{Kind, Timestamp};
+use keel_client::{Kind, Timestamp, printable};
 use keel_proof::content::CHUNK_BYTES;
 use rustix::fs::{AtFlags, StatxFlags};
 
@@ -67,6 +67,10 @@ pub struct Still<'a> {
     is_exact: bool,
     /// The names that came behind a reading, and were added to it.
     pub swept: Vec<String>,
+    /// The names that the last sweep has found in each folder that it read, listed or not.
+    swept_folders: BTreeMap<String, BTreeSet<String>>,
+    /// If the readings are of a part of the folder: the names that the next looks for, and the last did not.
+    pub newly_sought: BTreeSet<String>,
     /// The names that have changed after a cut.
     rewritten: BTreeSet<String>,
 }
@@ -79,6 +83,14 @@ enum Late {
     TakeEarlier,
     TakeAsItIs,
     /// It was written before the cut, and has got either its name or its mode since.
+    Unknown,
+}
+
+/// When a name went that no reading has had.
+#[derive(PartialEq, Eq)]
+enum Went {
+    ByTheCut,
+    Later,
     Unknown,
 }
 
@@ -113,6 +125,8 @@ impl<'a> Still<'a> {
             cut: None,
             is_exact: false,
             swept: Vec::new(),
+            swept_folders: BTreeMap::new(),
+            newly_sought: BTreeSet::new(),
             rewritten: BTreeSet::new(),
         }
     }
@@ -196,10 +210,20 @@ impl<'a> Still<'a> {
             verdicts.push((name.clone(), verdict, is_new));
         }
         let gone = Vec::from_iter(earlier.keys().filter(|name| has_gone_since(cut, name, reading)).cloned());
+        let mut gone_later = Vec::new();
+        for name in self.newly_sought.iter().filter(|name| !earlier.contains_key(*name)) {
+            match self.went(name, cut, &earlier, reading) {
+                Went::ByTheCut => {}
+                Went::Later => gone_later.push(name.clone()),
+                Went::Unknown if is_last => return Err(anyhow::Error::new(Outdated).context(printable(name))),
+                Went::Unknown => needs_another = true,
+            }
+        }
         // What has gone may have a new name that was taken for an old one.
         if needs_another || !self.is_exact && !gone.is_empty() && !is_last {
             return Ok(false);
         }
+        reading.later.extend(gone_later);
         let mut later = Subtrees::default();
         for (name, verdict, is_new) in verdicts {
             match verdict {
@@ -215,6 +239,25 @@ impl<'a> Still<'a> {
         reading.entries.retain(|name, _| !later.hold(name));
         reading.entries.extend(gone.iter().filter_map(|name| earlier.remove_entry(name)));
         Ok(true)
+    }
+
+    /// ⚠ A removal from before the cut belongs to the moment, since a marker may have gone before its output changed.
+    fn went(&self, name: &str, cut: Timestamp, earlier: &Entries, reading: &Listing) -> Went {
+        let name = name.trim_end_matches('/');
+        let folder = folders_above(name).filter(|it| reading.entries.contains_key(*it)).last().unwrap_or("");
+        if reading.has_name(name) || reading.entries.get(folder).and_then(Entry::changed) <= Some(cut) {
+            return Went::ByTheCut;
+        }
+        // It may have gone with a folder of its own.
+        let part = name[folder.len()..].split('/').next().unwrap_or_default();
+        let outermost = &name[..folder.len() + part.len()];
+        if self.swept_folders.get(folder).is_some_and(|names| !names.contains(outermost)) {
+            Went::ByTheCut
+        } else if self.is_exact && earlier.contains_key(folder) && outermost == name {
+            Went::Later
+        } else {
+            Went::Unknown
+        }
     }
 
     /// Returns whether each recent file that is small could be read.
@@ -403,6 +446,45 @@ mod tests {
         let listing = at_one_moment(top, read_beside_a_job);
         assert_eq!(Vec::from_iter(listing.entries.keys()), ["", "tmp/", "tmp/rows"]);
         assert!(listing.later.is_empty(), "Keel's old marker would stay");
+    }
+
+    /// TL6. The readings are of the names that are known to have changed, as in a sync with little to do.
+    #[test]
+    fn a_name_that_no_reading_had_counts_as_gone_if_it_went_before_the_cut() {
+        let top = tempfile::tempdir().unwrap();
+        let top = top.path();
+        ["todo", "done"].iter().for_each(|folder| fs::create_dir(top.join(folder)).unwrap());
+        (0..4).for_each(|job| fs::write(top.join(format!("todo/{job}")), "").unwrap());
+        let finish = |job: u32| {
+            std::thread::sleep(FINE_TICK);
+            fs::rename(top.join(format!("todo/{job}")), top.join(format!("done/{job}"))).unwrap();
+        };
+        let (path, in_keel, excludes) = (&LocalPath::top(top), &address(), &Excludes::default());
+        let read_jobs = |count: u32| {
+            let mut scope = crate::scope::Scope::default();
+            (0..count)
+                .for_each(|job| ["todo", "done"].iter().for_each(|it| scope.add(&format!("{it}/{job}"))));
+            let purpose = crate::local::Purpose::Copying;
+            Listing::of_local_part(path, in_keel, excludes, false, purpose, &scope, &mut |_, _| {}).unwrap()
+        };
+        // The files that have not moved are then not recent.
+        std::thread::sleep(Duration::from_secs(1) + FINE_TICK);
+        let began = Timestamp { seconds: Timestamp::from(keel_net::now()).seconds + TICK_SECONDS, nanos: 0 };
+        let mut still = Still::new(began, LocalFolder { path, in_keel, excludes, follows_links: false });
+        finish(0);
+        assert!(still.take(read_jobs(1)).unwrap().is_none());
+        finish(1);
+        let second = read_jobs(2);
+        finish(2);
+        assert!(still.take(second).unwrap().is_none());
+        finish(3);
+        still.newly_sought = ["todo/2", "todo/3"].map(String::from).into();
+        let listing = still.take(read_jobs(4)).unwrap().unwrap();
+        assert_eq!(
+            Vec::from_iter(listing.entries.keys()),
+            ["", "done/", "done/0", "done/1", "done/2", "todo/"]
+        );
+        assert_eq!(Vec::from_iter(&listing.later), ["todo/3"]);
     }
 
     /// MO2.

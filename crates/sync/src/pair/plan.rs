@@ -15,6 +15,7 @@ use super::logs::{Databases, OldLogs};
 use super::record::Record;
 use super::shortcut::{Haste, Trail};
 use super::{Options, Pair, Side, Work};
+use crate::database::companions;
 use crate::listing::{TooMany, folders_above, if_found, split};
 use crate::local::Disks;
 use crate::order::Place;
@@ -312,7 +313,9 @@ impl Plan {
         self.excluded.extend(&destination.excluded);
         source.spare(&self.excluded.secrets);
         destination.spare(&self.excluded.secrets);
-        let later = std::mem::take(&mut source.later);
+        // A database is left alone with all its logs.
+        let later =
+            BTreeSet::from_iter(std::mem::take(&mut source.later).iter().flat_map(|name| companions(name)));
         source.spare(&later);
         destination.spare(&later);
         self.asides = std::mem::take(&mut destination.asides);

@@ -17,7 +17,7 @@ use super::watch::view::{View, list_both};
 use super::{Pair, Plan};
 use crate::local::Still;
 use crate::scope::Scope;
-use crate::{Entry, Listing, LocalFolder, Remote, Stored};
+use crate::{Entry, Listing, LocalFolder, Outdated, Remote, Stored};
 
 /// Fewer names than these are listed as quickly as the feed is asked.
 const LEAST_NAMES: usize = 1000;
@@ -266,7 +266,6 @@ impl Pair<'_> {
     async fn list_one_moment(&self, trail: &mut Trail, haste: Haste) -> Result<Option<(Listing, Listing)>> {
         let top = trail.top.clone();
         let Some(mut still) = self.still(&top) else { return Ok(None) };
-        let mut latest_news = BTreeSet::new();
         let mut earlier_scope = Scope::default();
         loop {
             let listed = self.list_scope(trail).await?;
@@ -274,10 +273,12 @@ impl Pair<'_> {
                 return Ok(listed);
             }
             let Some((source, destination)) = listed else { return Ok(None) };
-            if let Some(mut source) = still.take(source)? {
-                // No earlier reading had these, so nothing shows whether they went before the moment.
-                latest_news.retain(|name: &String| !source.has_name(name.trim_end_matches('/')));
-                source.later.append(&mut latest_news);
+            let moment = match still.take(source) {
+                // A listing of the whole folder knows more.
+                Err(error) if error.is::<Outdated>() => return Ok(None),
+                moment => moment?,
+            };
+            if let Some(mut source) = moment {
                 source.later.extend(source.born_later.extract_if(.., |name| !earlier_scope.has(name)));
                 return Ok(Some((source, destination)));
             }
@@ -285,8 +286,9 @@ impl Pair<'_> {
                 return Ok(None);
             };
             earlier_scope = trail.scope.clone();
-            latest_news =
-                BTreeSet::from_iter(surveyed.changed.iter().filter(|it| !trail.scope.has(it)).cloned());
+            // Only a sync that deletes needs to know when a name went.
+            let sought = surveyed.changed.iter().filter(|it| self.options.delete && !trail.scope.has(it));
+            still.newly_sought = sought.cloned().collect();
             let names = surveyed.changed.iter().chain(&surveyed.findings.excluded.secrets);
             names.chain(&still.swept).for_each(|name| trail.scope.add_with_companions(name));
         }

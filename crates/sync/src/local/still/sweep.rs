@@ -39,6 +39,7 @@ impl Still<'_> {
         let LocalFolder { path, in_keel, excludes, follows_links } = self.folder;
         let mut folders = BTreeMap::from_iter(self.folders_of(entries));
         let (began, mut unrested) = (Instant::now(), Swept::Growing);
+        self.swept_folders.clear();
         for sweeps in 0.. {
             let mut scope = Scope::default();
             let mut has_rested = true;
@@ -50,9 +51,11 @@ impl Still<'_> {
                 has_rested = false;
                 scope.add(name);
                 let names = self.add_news(name, at, entries, &mut scope);
-                if names.is_some_and(|names| remove_all_but(name, at, &names, entries)) {
+                let Some(names) = names else { continue };
+                if remove_all_but(name, at, &names, entries) {
                     unrested = Swept::Losing(printable(&at.to_string_lossy()));
                 }
+                self.swept_folders.insert(name.clone(), names);
             }
             if has_rested {
                 return Ok(Swept::Rested);
