@@ -197,6 +197,7 @@ Language models wrote every entry, and made every review and check that one repo
 - [A sync that goes on](sync-watch.md): rounds of changed names, growing files, and a million jobs at once
 - [One pass, at once](one-pass-at-once.md): bundles end the guesses at a marker's order, and where they cannot
 - [One moment](one-moment.md): a plain copy of a folder in which jobs are running
+- [Read once, stage last](read-once-stage-last.md): a pass uploads first, so that its bundle is short and cheap to repeat
 - [A database is one thing](a-database-is-one-thing.md): when a file and its logs were read in one state
 - [A sync in steps](a-sync-in-steps.md): millions of files in 16 bytes of memory each
 - [A sync with little to do](a-sync-with-little-to-do.md): a bookmark, the feed, and 17 bytes for each file

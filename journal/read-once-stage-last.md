@@ -21,6 +21,8 @@ Ten thousand small files could otherwise take 640 MB. To spool them would need r
 
 A step begins no upload after a day, so that its first bytes are still there when it is staged.
 
+**A fault that we found by trying it.** The quota used to refuse a pass as it was staged. Now 100 MB in files of 5 were uploaded into a quota of 20, until the members declined more (X4). That took a minute and ended with exit code 5, and the user's next save failed too. So a step of over 8 MiB first adds up its sizes, and is refused if they cannot fit.
+
 ## The options
 
 | option | why not |
@@ -31,7 +33,7 @@ A step begins no upload after a day, so that its first bytes are still there whe
 
 ## Costs
 
-- A conflict that only the ring knows of, or a full quota, shows after the uploads and not during them. Those bytes need not travel again.
+- A conflict that only the ring knows of, or a quota that only the replaced files fill, shows after the uploads and not during them. Those bytes need not travel again.
 - Small files are read before any is sent, so the two no longer overlap. Nothing was timed.
 - A pass that takes turns no longer saves the files before one that cannot be read. It saves nothing of that step.
 

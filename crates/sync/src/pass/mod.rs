@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use keel_client::{Error, User};
-use keel_proof::RequestId;
 use keel_proof::limits::INLINE_BYTES;
+use keel_proof::{Refusal, RequestId};
 use tokio::time::sleep;
 
 use crate::order::Place;
@@ -30,6 +30,9 @@ const TRIES: u32 = 7;
 
 /// A small file's bytes travel with its request. A step holds this much of those, and reads the rest as it stages them.
 const HELD_BYTES: u64 = 64 << 20;
+
+/// A step of up to this size does not wait to learn its quota.
+const UNCHECKED_BYTES: u64 = 8 << 20;
 
 /// A step begins no more uploads after this long, since the servers keep unsaved bytes for only twice as long.
 const LONGEST_STEP: Duration = Duration::from_secs(24 * 3600);
@@ -147,6 +150,13 @@ impl<W: Worker> Pass<'_, W> {
         later: &mut Vec<Pending<'a, W::Task>>,
         take: &impl Fn(Result<Changes<W::Note>>),
     ) -> usize {
+        if let Some(at) = self.job_over_quota(step).await {
+            let refused = step.remove(at);
+            self.count(&refused);
+            self.line.borrow_mut().stop();
+            take(Err(Error::Refused(Refusal::Quota)).with_context(|| refused.job.address()));
+            return 0;
+        }
         let began = Instant::now();
         let room = Cell::new(HELD_BYTES);
         let read = async |at: usize, pending: &Pending<'a, W::Task>| {
@@ -198,10 +208,24 @@ impl<W: Worker> Pass<'_, W> {
         0
     }
 
+    /// The largest job of a step that cannot fit. ⚠ Each file alone may fit, and to upload them all would take long, and use up
+    /// what the servers let a writer leave unsaved (rule X4).
+    async fn job_over_quota(&self, step: &[Pending<'_, W::Task>]) -> Option<usize> {
+        let is_sure = |job: &Job<W::Task>| job.size != u64::MAX && job.need != Need::UnlessThere;
+        let jobs = step.iter().map(|it| it.job).enumerate().filter(|(_, job)| is_sure(job));
+        let (largest, job) = jobs.clone().max_by_key(|(_, job)| job.size)?;
+        let all = jobs.clone().map(|(_, job)| job.size).fold(0, u64::saturating_add);
+        let new = jobs.filter(|(_, job)| job.replaces != Replaces::Bytes).map(|(_, job)| job.size);
+        let new = new.fold(0, u64::saturating_add);
+        let is_over =
+            all > UNCHECKED_BYTES && self.user.is_over_quota(&job.to.as_ref()?.key(), new, all).await;
+        is_over.then_some(largest)
+    }
+
     async fn read_and_store(&self, job: &Job<W::Task>) -> Result<Vec<Ready>> {
         let read = self.worker.read(&job.task).await?;
         let stored = try_join_all(read.into_iter().map(|ready| ready.stored(self.user))).await;
-        stored.with_context(|| job.to.iter().map(|to| to.address.to_string()).collect::<String>())
+        stored.with_context(|| job.address())
     }
 
     /// Returns how many jobs were never begun, or `None` if the step is too large for a bundle.
@@ -289,6 +313,12 @@ impl<W: Worker> Pass<'_, W> {
         if !pending.is_counted.replace(true) {
             (self.on_job)();
         }
+    }
+}
+
+impl<T> Job<T> {
+    fn address(&self) -> String {
+        self.to.as_ref().map(|to| to.address.to_string()).unwrap_or_default()
     }
 }
 

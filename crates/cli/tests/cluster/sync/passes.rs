@@ -93,3 +93,15 @@ fn a_file_over_the_limit_is_refused_before_it_is_read() {
     }
     assert_eq!(shell.run("ls keel://demo"), "hello.txt\n");
 }
+
+/// Each file alone would fit.
+#[test]
+fn a_pass_that_is_over_the_quota_is_refused_before_it_is_sent() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (0..12).for_each(|file| shell.write(&format!("job/{file}"), noise(file, 4)));
+    shell.run("project set demo --quota 10MB");
+    shell.fails("sync job keel://demo/d", 6, "quota");
+    shell.fails("cp -r job keel://demo/d", 6, "quota");
+    shell.run("cp job/11 keel://demo/one");
+}

@@ -617,8 +617,9 @@ fn a_watch_outlasts_a_profile_that_cannot_be_written() {
 #[test]
 fn a_watch_goes_on_once_its_project_is_accepted() {
     let cluster = Cluster::start();
-    let (owner, member) = (Shell::new(&cluster), Shell::elsewhere(&cluster));
+    let (owner, member) = (Shell::new(&cluster), Shell::stranger(&cluster));
     owner.run("project create trial --private --no-recovery-key");
+    owner.run(&format!("share trial {} --right write", member.profile.key().public()));
     member.write("a/frame", "1");
     let mut command = member.command("sync --watch a keel://trial/d");
     command.stdout(std::process::Stdio::null()).stderr(File::create(member.path("up")).unwrap());

@@ -367,6 +367,17 @@ impl User {
         Ok(Staged { start: start.map(Box::new), ..staged })
     }
 
+    /// Whether the quota is sure to refuse files of `all` these bytes together, of which the `new` replace nothing.
+    pub async fn is_over_quota(&self, key: &Key, new: u64, all: u64) -> bool {
+        let is_over = |ledger: Option<Ledger>| {
+            // What a killed command has staged would make way.
+            let keeps_all = ledger.is_some_and(|ledger| !ledger.is_publishing);
+            all > largest_save(ledger, false) || new > largest_save(ledger, keeps_all)
+        };
+        is_over(self.ledger_if_prompt(key, Recency::NEVER_BACKWARD).await)
+            && is_over(self.ledger_if_prompt(key, Recency::Fresh).await)
+    }
+
     async fn ledger_if_prompt(&self, key: &Key, recency: Recency) -> Option<Ledger> {
         let ledger = tokio::time::timeout(LEDGER_PATIENCE, Box::pin(self.ledger_at(key, recency))).await;
         Some(ledger.ok()?.ok()?.value)

@@ -210,7 +210,9 @@ impl Applier<'_> {
         };
         let replaces = if first.source.is_folder() && self.is_unconditional {
             Replaces::AnyMarker
-        } else if parts.iter().any(|part| part.old.as_ref().is_some_and(|old| old.size() > 0)) {
+        } else if self.pair.may_only_add
+            || parts.iter().any(|part| part.old.as_ref().is_some_and(|old| old.size() > 0))
+        {
             Replaces::Bytes
         } else {
             Replaces::NoBytes
