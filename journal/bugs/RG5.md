@@ -16,7 +16,7 @@ Only `admin revoke` looked at the administrators' keys, and only for a person's 
 
 ## Cost
 
-A few more reads for each end. A stolen laptop with such a key keeps its user's rights until the `rotate`. The catalog does not check, so a client of 0.3.0 can still end such a key.
+A few more reads for each end. A stolen laptop with such a key keeps its user's rights until the `rotate`. The catalog does not check, so a client of 0.3.0 can still end such a key. `keel status` then names it.
 
 ## Tests
 

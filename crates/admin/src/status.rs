@@ -6,6 +6,7 @@ mod balancing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::{Epoch, EpochChange, RingId, Role, Server, ServerId, Time};
 use keel_wire::admin::{Activity, Doubt, Handicap, Holdings, STALE, Staleness};
@@ -137,6 +138,7 @@ impl Status {
         judge.levels(&servers);
         let mut rings = Vec::from_iter(survey.rings.values().map(|ring| judge.ring(ring)));
         judge.unconfirmed().await;
+        judge.ended_administrators().await;
         judge.propagation().await;
         judge.balancing().await;
         let mut findings = judge.findings;
@@ -323,6 +325,26 @@ impl Judge<'_> {
             _ => "could not check whether any project waits for `keel project confirm`".into(),
         };
         self.find(Severity::Fine, true, None, text);
+    }
+
+    /// Reports each administrator's key that has ended as a user's, which a client of 0.3.0 allows. The catalog's own
+    /// findings say if it cannot be read.
+    async fn ended_administrators(&mut self) {
+        let operator = self.operator;
+        let keys = &operator.directory().administrators.keys;
+        let user = operator.user().past_losses();
+        let checks = join_all(keys.iter().map(|key| user.has_ended(*key)));
+        for (key, has_ended) in
+            keys.iter().zip(timeout(balancing::CATALOG_PATIENCE, checks).await.unwrap_or_default())
+        {
+            if let Ok(true) = has_ended {
+                let text = format!(
+                    "the administrator's key {key:.8} has ended as a user's, and still gives orders; run `keel admin \
+                     rotate` without it"
+                );
+                self.find(Severity::Degraded, true, None, text);
+            }
+        }
     }
 
     /// Reports an upgrade that is under way.

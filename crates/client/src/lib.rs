@@ -36,7 +36,7 @@ pub use handle::{AddedKeys, KeyHolders, LeftBehind, Lister, MissedRings, NewKey,
 pub use handle::{Addition, Changed, EndedRight, Feed, LiveDevice, MemberList, PlaceOfRight};
 pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE};
 pub use handle::{Bundle, ListedSnapshot, Publication, Readable, TakenSnapshot, name_at, split_name};
-pub use handle::{Ending, Person, guards_fit, moves_that_fit};
+pub use handle::{Ending, Erased, Erasure, Person, guards_fit, moves_that_fit};
 pub use leases::{MOUNT_LABEL, is_lease, is_named_like_a_lease};
 pub use private::{Fingerprint, Holder, PrivacyError, Role};
 pub use profile::{HOME_VARIABLE, Profile};

@@ -3,7 +3,7 @@
 
 use keel_proof::guard::{Guarded, Moment, Subject};
 use keel_proof::map::MissingNode;
-use keel_proof::{Op, Outcome, ProjectId, Refusal, Request, RequestId, Right};
+use keel_proof::{Height, Op, Outcome, ProjectId, Refusal, Request, RequestId, Right, Ruleset};
 
 use crate::execution::{Execution, Step, require};
 
@@ -18,6 +18,10 @@ impl Execution {
         for subject in &subjects {
             require(self.state.decided(project, subject)? <= *seen, Refusal::Overtaken)?;
         }
+        let moment = match self.is_repetition(project, guarded)? {
+            true => Moment { height: Height(seen.height.0.saturating_add(1)), ..*seen },
+            false => self.present_moment(),
+        };
         let outcome = self.operate(id, &Request { op: op.clone(), ..request.clone() })?;
         // An owner must not hold off her removal by confirming her own right again and again.
         let author = self.member_behind(request)?;
@@ -25,13 +29,33 @@ impl Execution {
             subjects.retain(|subject| *subject != Subject::Right(author));
         }
         if outcome.is_applied() {
-            subjects.iter().try_for_each(|subject| self.note_decided(project, subject))?;
+            subjects.iter().try_for_each(|subject| self.state.set_decided(project, subject, moment))?;
         }
         Ok(outcome)
     }
 
+    /// Whether this only lowers rights, and was decided in an earlier epoch, as a change that a recovery has lost was. It
+    /// keeps its date, so that a later one which was lost too can still be repeated.
+    fn is_repetition(&self, project: ProjectId, Guarded { seen, op }: &Guarded) -> Step<bool> {
+        let Op::Share { grants } = op else { return Ok(false) };
+        let is_earlier = *seen != Moment::default() && seen.epoch < self.rules.committee.epoch;
+        if !self.follows(Ruleset::V4) || !is_earlier {
+            return Ok(false);
+        }
+        for (user, right) in grants {
+            if *right >= self.state.grant(project, user)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn present_moment(&self) -> Moment {
+        Moment { epoch: self.rules.committee.epoch, height: self.parent.height.next() }
+    }
+
     pub(crate) fn note_decided(&mut self, project: ProjectId, subject: &Subject) -> Result<(), MissingNode> {
-        let now = Moment { epoch: self.rules.committee.epoch, height: self.parent.height.next() };
+        let now = self.present_moment();
         self.state.set_decided(project, subject, now)
     }
 }

@@ -13,7 +13,7 @@ use crate::{RingSurvey, balance, words};
 const LATELY: Duration = Duration::from_secs(600);
 
 /// The status must not wait long for a catalog that has stopped.
-const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Judge<'_> {
     /// It reports nothing if there is no policy.

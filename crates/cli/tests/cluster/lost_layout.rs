@@ -501,6 +501,65 @@ fn accepting_a_loss_follows_the_profiles_last_decisions_and_names_those_that_it_
     assert!(told.contains("\ncy (") && told.contains("has a right in keel://p"), "{told}");
 }
 
+#[test]
+fn accepting_a_loss_repeats_a_removal_after_an_earlier_lowering_and_erases_again() {
+    let cluster = Installation::running();
+    let keel =
+        |cluster: &Installation, who: &str, line: &str| cluster.keel(who, &Vec::from_iter(line.split(' ')));
+    let run = |cluster: &Installation, who: &str, line: &str| succeeds(&mut keel(cluster, who, line));
+    for name in ["li", "ada", "eve"] {
+        succeeds(&mut cluster.order(&["invite", name]));
+        run(&cluster, name, &format!("login {name}.invite"));
+    }
+    for text in ["first", "second"] {
+        fs::write(cluster.path(text), text).unwrap();
+    }
+    for line in [
+        "project create p",
+        "share p ada --right owner",
+        "share p eve --right write",
+        "cp first keel://p/f",
+        "snapshot create keel://p v1",
+        "cp second keel://p/f",
+        "project create erased",
+        "share erased eve",
+        "cp first keel://erased/f",
+    ] {
+        run(&cluster, "li", line);
+    }
+    let mut cluster = backed_up(cluster);
+    for line in [
+        "share p eve --right read",
+        "snapshot rm keel://p v1 --yes",
+        "rm --erase-version 1 keel://p/f --yes",
+        "project rm --erase-files --yes erased",
+    ] {
+        run(&cluster, "li", line);
+    }
+    run(&cluster, "ada", "unshare p eve");
+    restore_and_recover(&mut cluster, &[]);
+    let accepted = keel(&cluster, "li", "accept-loss").output().unwrap();
+    let said = String::from_utf8(accepted.stderr).unwrap();
+    run(&cluster, "ada", "accept-loss");
+    succeeds(&mut cluster.order(&["confirm"]));
+    for project in ["p", "erased"] {
+        assert!(
+            !run(&cluster, "li", &format!("project members {project}")).contains("eve"),
+            "{project}: {said}"
+        );
+    }
+    assert!(accepted.status.success() && said.contains("you had erased keel://erased"), "{said}");
+    assert_eq!(run(&cluster, "li", "snapshot ls keel://p"), "");
+    assert_eq!(keel(&cluster, "li", "cat --version 1 keel://p/f").output().unwrap().status.code(), Some(3));
+
+    // What has been given since stays, and she is told.
+    run(&cluster, "li", "share p eve");
+    run(&cluster, "li", "project rm --erase-files --yes erased");
+    let said = |who| String::from_utf8(keel(&cluster, who, "accept-loss").output().unwrap().stderr).unwrap();
+    assert!(said("ada").contains("It has been set since"));
+    assert_eq!(said("li"), "nothing that you have seen is lost\n");
+}
+
 const NEW: [&str; 4] = ["a-2", "b-2", "c-2", "d-2"];
 
 /// Every machine has been replaced and removed since the backups, and the new ones are down.

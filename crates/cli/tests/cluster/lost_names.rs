@@ -595,3 +595,19 @@ fn a_private_save_goes_on_after_a_loss_and_hides_nothing() {
     scene.run("ada", "cp keel://reef/old fetched");
     assert_eq!(fs::metadata(scene.0.path("fetched")).unwrap().permissions().mode() & 0o777, 0o600);
 }
+
+#[test]
+fn accepting_a_loss_founds_again_a_project_that_only_the_catalog_has() {
+    let mut scene = Scene::new();
+    scene.lose(&[], |scene| {
+        scene.run("ada", "project create reef");
+        scene.run("ada", "project create trial --private --no-recovery-key");
+        scene.await_spares();
+    });
+    assert!(scene.says("ada", "accept-loss", 0).contains("had lost all of keel://reef"));
+    for name in ["reef", "trial"] {
+        scene.run("ada", &format!("project confirm {name} --yes"));
+        scene.run("ada", &format!("cp precious keel://{name}/a"));
+        assert_eq!(scene.run("ada", &format!("cat keel://{name}/a")), "precious");
+    }
+}

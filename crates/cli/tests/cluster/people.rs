@@ -3,8 +3,9 @@
 use std::process::Command;
 
 use keel_client::Profile;
+use keel_proof::{Key, Op, ProjectId};
 
-use crate::harness::{fails, succeeds};
+use crate::harness::{eventually, fails, succeeds};
 use crate::site_by_site::Installation;
 
 struct People(Installation);
@@ -86,6 +87,18 @@ fn w27_a_key_that_gives_orders_cannot_be_ended_and_one_that_has_ended_gives_none
     fails(&mut people.keel("li", "group end-devices lab ada@lab --yes"), 2, advice);
     fails(&mut people.0.order(&["revoke", "ada@lab"]), 2, advice);
     assert!(people.run("desk", "whoami").contains("(enrolled)"));
+
+    // A client of 0.3.0 does not check.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let ada = Profile::open(people.0.path("ada")).unwrap().connect().unwrap();
+        let end =
+            ada.prepare(Key::new(ProjectId::CATALOG, ""), Op::EndDevice(desk.parse().unwrap())).unwrap();
+        ada.submit(&end).await.unwrap().saved().unwrap();
+    });
+    eventually("the status names that key", || {
+        let status = people.keel("ann", "status").output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains(&format!("key {desk:.8} has ended"))
+    });
 }
 
 #[test]

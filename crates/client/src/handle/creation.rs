@@ -1,7 +1,7 @@
 //! Creating a project: claiming its name in the catalog, and founding it in its ring.
 
 use bytes::Bytes;
-use keel_proof::catalog::{Project, Record};
+use keel_proof::catalog::{Project, Record, project_key};
 use keel_proof::{Condition, Hash, Invalid, KeyRange, Outcome, Refusal, Right, SiteId};
 
 use super::names::NAME_LEASE;
@@ -70,6 +70,29 @@ impl User {
     /// As [`Self::create_project`], for a caller who chooses the ring and the id.
     pub async fn found_project(&self, wanted: Project) -> Result<Project, Error> {
         self.claim_and_found(wanted, None, Condition::Absent).await
+    }
+
+    /// Founds a project of this user's again, if its ring has lost that and the catalog still has it. Returns whether it had.
+    pub async fn found_again(&self, project: &Project) -> Result<bool, Error> {
+        let key = project_key(&project.name);
+        if self.right(project.id, Recency::Fresh).await?.is_some() {
+            return Ok(false);
+        }
+        let found = self.stat(&key, Pick::Latest, Recency::Fresh).await?;
+        let record = found.as_ref().and_then(|version| Record::from_metadata(&version.metadata));
+        if !matches!(record, Some(Record::Project(now)) if now.id == project.id) {
+            return Ok(false);
+        }
+        let rings = KeyRange::of(project.id);
+        self.import_all_news(&rings).await?;
+        // That changes nothing in a project that she has handed over, and is refused for one that was removed.
+        match self.import(self.fact(key, found)?, &rings).await {
+            Err(Error::Refused(_)) => Ok(false),
+            imported => {
+                imported?;
+                Ok(self.right(project.id, Recency::Fresh).await?.is_some())
+            }
+        }
     }
 
     async fn claim_and_found(

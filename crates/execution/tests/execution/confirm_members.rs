@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keel_proof::catalog::{Project, Record};
+use keel_proof::guard::Moment;
 use keel_proof::snapshot::TakeSnapshot;
 use keel_proof::*;
 
@@ -211,4 +212,26 @@ fn w8_no_earlier_decision_is_repeated_over_a_keyrings_entry() {
         ring.run(GUEST, file(""), Op::Share { grants: vec![(public(OWNER), None)] }.guarded(before)),
         DONE
     );
+}
+
+#[test]
+fn w8_a_repeated_lowering_keeps_its_date_and_a_gift_since_still_stands() {
+    const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Overtaken);
+    for (ruleset, of_the_later) in [(Ruleset::V3, OVERTAKEN), (Ruleset::V4, DONE)] {
+        let mut ring = Ring::with_project_under(ruleset);
+        assert_eq!(ring.run(OWNER, file(""), share_with_guest()), DONE);
+        let epoch = ring.rules.committee.epoch;
+        let lost = |height| Moment { epoch, height: Height(height) };
+        ring.lose_and_reopen();
+        let mut set = |right, seen| {
+            ring.run(OWNER, file(""), Op::Share { grants: vec![(public(GUEST), right)] }.guarded(seen))
+        };
+        assert_eq!(set(Some(Right::Read), lost(100)), DONE);
+        assert_eq!(set(None, lost(99)), OVERTAKEN);
+        assert_eq!(set(None, lost(101)), of_the_later);
+        if of_the_later == DONE {
+            assert_eq!(set(Some(Right::Write), lost(200)), DONE);
+            assert_eq!(set(None, lost(300)), OVERTAKEN);
+        }
+    }
 }

@@ -1,6 +1,8 @@
 //! Removing a project, and bringing back one that an S3 tool has removed.
 
 use keel_client::{Class, ClosedProject, Error as Cause, Feed, LeftBehind, Recency};
+use keel_client::{Erased, Erasure};
+use keel_proof::guard::Moment;
 use keel_proof::removal::History;
 use keel_proof::{Key, Ledger, ProjectId, Refusal, Time, catalog};
 
@@ -171,6 +173,7 @@ impl ProjectRemoval {
     pub async fn run(&self) -> Result<()> {
         let user = &self.keel.0.user;
         let remove = async {
+            let erasure = self.as_erasure().await?;
             let removed = match self.seen {
                 Seen::Closed { project, removed } => {
                     let closed = self.keel.closed_projects(&self.name).await?;
@@ -182,11 +185,32 @@ impl ProjectRemoval {
                 _ => user.remove_project_if(&self.name, self.history, self.require_as_seen()).await,
             };
             match removed {
-                Err(Cause::Refused(Refusal::HasHistory)) => Err(has_history(&self.name)),
-                removed => Ok(removed?),
+                Err(Cause::Refused(Refusal::HasHistory)) => return Err(has_history(&self.name)),
+                removed => removed?,
             }
+            if let Some(erasure) = erasure {
+                user.note_erasure(erasure).await?;
+            }
+            Ok(())
         };
         self.keel.0.updating(Box::pin(remove)).await
+    }
+
+    /// What the profile is to note, if the project is known. One that is empty now may not be in a backup.
+    async fn as_erasure(&self) -> Result<Option<Erasure>> {
+        let user = &self.keel.0.user;
+        let name = LeftBehind::parse(&self.name).map_or(self.name.clone(), |by_id| by_id.name);
+        let project = match self.seen {
+            // That can be undone on purpose.
+            _ if self.history == History::Keep => return Ok(None),
+            Seen::Live { project, .. } | Seen::Closed { project, .. } => project,
+            Seen::Nothing => match user.client().known_project(&name) {
+                Some(project) => project.id,
+                None => return Ok(None),
+            },
+        };
+        let state = user.past_losses().is_confirmed_at(&Key::new(project, ""), Recency::Fresh).await?;
+        Ok(Some(Erasure { project, name, what: Erased::Project(Moment::of(&state.certificate.header)) }))
     }
 
     /// It runs while every ring is frozen.

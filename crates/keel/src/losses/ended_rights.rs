@@ -1,14 +1,11 @@
 //! Taking away again the rights that this profile has taken away or lowered, and that a recovery has given back.
 
-use std::path::{Path, PathBuf};
-use std::{fs, io};
-
 use keel_client::{EndedRight, Error, PlaceOfRight, Recency, User, printable};
 use keel_proof::catalog::{Record, user_key};
 use keel_proof::group::Membership;
-use keel_proof::{Document, Key, Op, ProjectId, Refusal};
+use keel_proof::{Key, Op, ProjectId, Refusal};
 
-use super::Report;
+use super::{Report, notes_in};
 use crate::Result;
 use crate::error::About;
 use crate::raw::{Handle, require_all_rings};
@@ -16,15 +13,7 @@ use crate::raw::{Handle, require_all_rings};
 /// One that fails holds up no other, and a project or group that is unavailable is waited for only once.
 pub async fn end_again(handle: &Handle, report: Report<'_>) -> Result<()> {
     let user = &handle.user;
-    let mut failures: Vec<crate::Error> = Vec::new();
-    let mut notes = Vec::new();
-    let folder = EndedRight::folder_in(handle.profile.folder());
-    for path in files_in(&folder).map_err(cannot_read(&folder))? {
-        match fs::read(&path).and_then(|text| EndedRight::from_text(&text).map_err(io::Error::other)) {
-            Ok(ended) => notes.push(ended),
-            Err(error) => failures.push(cannot_read(&path)(error).into()),
-        }
-    }
+    let (mut notes, mut failures) = notes_in::<EndedRight>(&EndedRight::folder_in(handle.profile.folder()));
     // She needs her own rights for the rest, and may have one through a group.
     notes.sort_by_key(|it| (is_herself(it, user), !matches!(it.place, PlaceOfRight::Project(_)), it.at));
     let mut unavailable = Vec::new();
@@ -40,10 +29,6 @@ pub async fn end_again(handle: &Handle, report: Report<'_>) -> Result<()> {
         }
     }
     super::first_of(failures)
-}
-
-fn cannot_read(path: &Path) -> impl FnOnce(io::Error) -> Error {
-    Error::io(format!("cannot read {}", path.display()))
 }
 
 fn is_herself(ended: &EndedRight, user: &User) -> bool {
@@ -94,20 +79,9 @@ async fn end_keys_again(ended: &EndedRight, user: &User, report: Report<'_>) -> 
     Ok(())
 }
 
-fn files_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
-    if folder.try_exists()? {
-        for file in fs::read_dir(folder)? {
-            paths.push(file?.path());
-        }
-    }
-    paths.retain(|path| path.extension().is_some_and(|it| it == "keel"));
-    Ok(paths)
-}
-
-/// For a change that this profile can no longer make.
-async fn pass_on(ended: &EndedRight, user: &User, has: &str, report: Report<'_>) {
-    let who = &user.identities([ended.member]).await[&ended.member];
+/// Whose right it is, where, and who can change it.
+async fn describe(ended: &EndedRight, user: &User) -> (String, String, &'static str) {
+    let who = user.identities([ended.member]).await[&ended.member].to_string();
     let (place, keeper) = match ended.place {
         PlaceOfRight::Group(group) => (user.identities([group]).await[&group].to_string(), "a manager"),
         PlaceOfRight::OwnDevices | PlaceOfRight::Cluster => ("the cluster".into(), "the administrators"),
@@ -116,13 +90,19 @@ async fn pass_on(ended: &EndedRight, user: &User, has: &str, report: Report<'_>)
             (known.map_or("a project".into(), |it| format!("keel://{}", printable(&it.name))), "an owner")
         }
     };
+    (who, place, keeper)
+}
+
+/// For a change that this profile can no longer make.
+async fn pass_on(ended: &EndedRight, user: &User, has: &str, report: Report<'_>) {
+    let (who, place, keeper) = describe(ended, user).await;
     report(format!(
         "{who} {has} a right in {place} beyond what you last left her. Someone may have given it since, or a recovery may \
          have lost your change. You can no longer change it, so tell {keeper}"
     ));
 }
 
-async fn repeat(ended: &EndedRight, user: &User, report: Report<'_>) -> Result<()> {
+pub async fn repeat(ended: &EndedRight, user: &User, report: Report<'_>) -> Result<()> {
     let (project, op, is_back) = match ended.place {
         PlaceOfRight::OwnDevices | PlaceOfRight::Cluster => return end_keys_again(ended, user, report).await,
         PlaceOfRight::Group(group) => {
@@ -151,7 +131,17 @@ async fn repeat(ended: &EndedRight, user: &User, report: Report<'_>) -> Result<(
     }
     let update = user.prepare(Key::new(project, ""), op.guarded(ended.at))?;
     match user.submit(&update).await.and_then(|outcome| outcome.saved()) {
-        Err(Error::Refused(Refusal::Overtaken)) => return Ok(()),
+        // Only a person's decision puts anyone into a group.
+        Err(Error::Refused(Refusal::Overtaken)) if project == ProjectId::CATALOG => return Ok(()),
+        // That may have been a confirmation, or below level 4 another's repetition.
+        Err(Error::Refused(Refusal::Overtaken)) => {
+            let (who, place, _) = describe(ended, user).await;
+            report(format!(
+                "{who} has a right in {place} beyond what you last left her. It has been set since, so it stays. If \
+                 nobody meant to give it, take it away again"
+            ));
+            return Ok(());
+        }
         Err(Error::Denied | Error::Refused(Refusal::Denied | Refusal::Invalid)) => {
             pass_on(ended, user, "has", report).await;
             return Ok(());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use keel_client::Erased;
 use keel_client::{Certified, Error as Cause, Pick};
 use keel_proof::{Condition, Deletion, Listed, Outcome, Refusal, VersionNumber};
 
@@ -294,7 +295,8 @@ async fn erase(project: &Project, path: &str, number: VersionNumber) -> Result<(
     if let Outcome::Absent(_) = outcome.value {
         return Err(not_kept(number));
     }
-    Ok(outcome.saved().map(drop)?)
+    outcome.saved()?;
+    project.note_erasure(Erased::Version(path.into(), number)).await
 }
 
 fn not_kept(number: VersionNumber) -> Error {

@@ -1,6 +1,6 @@
 //! Taking, listing and removing a project's snapshots.
 
-use keel_client::{ListedSnapshot, TakenSnapshot};
+use keel_client::{Erased, Erasure, ListedSnapshot, Recency, TakenSnapshot};
 
 use crate::{Project, Result};
 
@@ -17,8 +17,23 @@ impl Project {
 
     /// Removes a snapshot for good, with the versions that only it keeps.
     pub async fn remove_snapshot(&self, name: &str) -> Result<()> {
-        self.keel
-            .updating(async { Ok(self.keel.user.remove_snapshot(self.id(), name).await.map(drop)?) })
-            .await
+        let user = &self.keel.user;
+        let remove = async {
+            let all = user.snapshots(self.id(), Recency::Fresh).await?;
+            user.remove_snapshot(self.id(), name).await?;
+            for listed in all.into_iter().filter(|it| it.snapshot.id.name == name) {
+                self.note_erasure(Erased::Snapshot(listed.snapshot.id)).await?;
+            }
+            Ok(())
+        };
+        self.keel.updating(Box::pin(remove)).await
+    }
+
+    pub(crate) async fn note_erasure(&self, what: Erased) -> Result<()> {
+        Ok(self
+            .keel
+            .user
+            .note_erasure(Erasure { project: self.id(), name: self.name().into(), what })
+            .await?)
     }
 }
