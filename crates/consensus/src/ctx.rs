@@ -20,6 +20,7 @@ use crate::blocks::orphans::ORPHAN_BYTES;
 use crate::fences::Fences;
 use crate::pacemaker::{MeasuredDelay, Throughput, Vitals};
 use crate::rate::FairRate;
+use crate::replica::disk_room::UnstoredNodes;
 use crate::signer::batch_signer::BatchSigner;
 use crate::signer::keyring::Keyring;
 use crate::wal::record::{Record, ReplicaRecord};
@@ -67,6 +68,7 @@ pub(crate) struct Ctx<'a> {
     pub waits_for_checkpoint: &'a mut bool,
     /// Whether a replay must wait for the checkpoint that is being stored.
     pub checkpoint_is_overdue: &'a mut bool,
+    pub unstored: &'a mut UnstoredNodes,
     pub provenance: Provenance,
     pub unchecked: &'a mut BTreeSet<RingId>,
     pub out: &'a mut Vec<Action>,
@@ -97,6 +99,7 @@ pub(crate) struct Shared {
     /// Whether no update may be executed until the checkpoint that is being stored is done (rule X5).
     waits_for_checkpoint: bool,
     checkpoint_is_overdue: bool,
+    unstored: UnstoredNodes,
     provenance: Provenance,
     /// The rings whose answers to our SYNC may yet show that the log is old. We resume in no ring while there are any
     /// (rule R2).
@@ -123,6 +126,7 @@ impl Shared {
             unvouched: BTreeMap::new(),
             waits_for_checkpoint: false,
             checkpoint_is_overdue: false,
+            unstored: UnstoredNodes::default(),
             provenance,
             unchecked: BTreeSet::new(),
         }
@@ -148,6 +152,7 @@ impl Shared {
             unvouched: &mut self.unvouched,
             waits_for_checkpoint: &mut self.waits_for_checkpoint,
             checkpoint_is_overdue: &mut self.checkpoint_is_overdue,
+            unstored: &mut self.unstored,
             provenance: self.provenance,
             unchecked: &mut self.unchecked,
             out,

@@ -127,6 +127,11 @@ pub trait Disk: Send + Sync {
         None
     }
 
+    /// The space of the disk that has the log and the rings' states.
+    fn state_space(&self) -> Option<Space> {
+        self.space()
+    }
+
     /// The space of the fullest of the server's disks.
     fn fullest(&self) -> Option<Space> {
         self.space()

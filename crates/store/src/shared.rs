@@ -231,6 +231,12 @@ impl Disk for Shared {
         crate::set_aside::count(&self.folder)
     }
 
+    fn state_space(&self) -> Option<Space> {
+        let space = device::space_under(&self.folder).filter(|space| space.total > 0)?;
+        let logged = self.log_queue.get().map_or(0, |queue| queue.bytes() as u64);
+        Some(Space { free: space.free.saturating_sub(logged), ..space })
+    }
+
     fn fullest(&self) -> Option<Space> {
         self.kept.folders.fullest()
     }

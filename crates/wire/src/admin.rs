@@ -224,7 +224,12 @@ impl Space {
     /// Whether a copy of a state may write more nodes. A copy that the server can do without leaves half the reserve,
     /// so that the server's other rings go on. One that `is_needed` leaves only enough to keep the server running.
     pub fn has_room_for_state(self, is_needed: bool) -> bool {
-        self.free > self.reserve() / if is_needed { 32 } else { 2 }
+        self.free > if is_needed { self.last_margin() } else { self.reserve() / 2 }
+    }
+
+    /// The end of the reserve, on which the log and the index live.
+    pub fn last_margin(self) -> u64 {
+        self.reserve() / 32
     }
 
     pub fn reserve(self) -> u64 {

@@ -163,7 +163,11 @@ impl Replica {
             // Rule X3. The blocks that were checked with this one may have taken the room.
             Some(Ok(_))
                 if checked.orphan.supplier != self.me
-                    && !super::disk_room::takes(ctx, &checked.orphan.full_block) => {}
+                    && !super::disk_room::takes(
+                        ctx,
+                        &checked.orphan.full_block,
+                        &self.blocks.last().state,
+                    ) => {}
             Some(Ok(executed)) if parent_is_held => {
                 self.hold(ctx, checked.hash, checked.orphan.full_block, executed, origin.is_vouched());
             }
@@ -204,7 +208,7 @@ impl Replica {
         if *ctx.waits_for_checkpoint && !orphan.full_block.block.batch.entries.is_empty() {
             return None;
         }
-        if !super::disk_room::takes(ctx, &orphan.full_block) {
+        if !super::disk_room::takes(ctx, &orphan.full_block, &self.blocks.last().state) {
             return None;
         }
         self.rules_for(ctx, &orphan.full_block.block)
@@ -232,6 +236,9 @@ impl Replica {
         let FullBlock { block, contents } = full_block;
         pin(ctx, self.ring(), &self.blocks.last().header, &block, &executed);
         self.prefetch_upkeep(ctx, &executed);
+        if let Some(parent) = self.blocks.executed(&block.header.parent) {
+            super::disk_room::charge(ctx, &block, parent, &executed);
+        }
         let mut is_partial = false;
         for (index, chunk, content) in saved_inline(&block, &executed) {
             match contents.get(index).filter(|bytes| bytes.len() as u64 == content.size) {

@@ -22,8 +22,8 @@ impl Replica {
     pub(super) fn fetch_ranges(&mut self, ctx: &mut Ctx) {
         let Some(mut ranges) = self.catch_up.ranges.take() else { return };
         ranges.on_finalized(ctx.instant(), self.blocks.height());
-        // Rule X5 would drop the blocks, through no fault of their senders.
-        if *ctx.waits_for_checkpoint {
+        // Rule X3 or X5 would drop the blocks, through no fault of their senders.
+        if *ctx.waits_for_checkpoint || !super::disk_room::has_room_to_follow(ctx) {
             ranges.excuse_delay(ctx.instant());
             return self.catch_up.ranges = Some(ranges);
         }

@@ -291,6 +291,9 @@ impl Replica {
         if update.entry.signed.request.adds_a_name() && ctx.context.disk.is_exhausted() {
             return Err(Declined::Full);
         }
+        if super::disk_room::is_too_large(ctx, &update.entry.signed.request) {
+            return Err(Declined::Full);
+        }
         let leads = self.pbft.leader() == self.me;
         self.pool.insert(ctx.instant(), request, update, account);
         self.pool.set_source(&request, sender, source.until());

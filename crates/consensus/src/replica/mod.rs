@@ -16,7 +16,7 @@ mod answer;
 mod catch_up;
 mod certify;
 mod choices;
-mod disk_room;
+pub(crate) mod disk_room;
 mod dispatch;
 mod effects;
 mod epoch;

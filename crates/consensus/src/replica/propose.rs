@@ -15,10 +15,11 @@ use keel_wire::consensus::{FullBlock, ToMember, Update};
 
 use super::offload::{End, reach};
 use super::output::{Drafted, Filled, Weights};
-use super::{Output, Replica};
+use super::{Output, Replica, disk_room};
 use crate::blocks::BlockId;
 use crate::ctx::Ctx;
 use crate::pbft::PIPELINE_DEPTH;
+use crate::wal::checkpoint::SHORTEST_PERIOD;
 
 /// This many blocks past the last certificate, a leader proposes only one block in its view, and waits for that
 /// block's certificate. Members keep every prepared block in memory (rule H4), and a ring that prepares and never
@@ -136,10 +137,11 @@ impl Replica {
         let (parent, followers) = (proposer.tip, self.others().count().max(1));
         let spacing = proposer.spacing(ctx);
         let bytes = BLOCK_BYTES.min(ctx.context.uplink.block_bytes(spacing) / followers);
-        let bytes = bytes.min(super::disk_room::left(ctx).max(1) as usize);
+        let has_disk_room = disk_room::has_room_to_lead(ctx);
+        let bytes = if has_disk_room { bytes.min(disk_room::left(ctx).max(1) as usize) } else { 0 };
         let room =
             Weights { all: proposer.window.room(), bytes: if *ctx.waits_for_checkpoint { 0 } else { bytes } };
-        let (updates, weight) = self.take_updates(room, ctx.context.disk.is_exhausted());
+        let (updates, weight) = self.take_updates(ctx, room);
         let (now, is_full) = (ctx.instant(), self.pool.any_queued());
         let base = self.blocks.executed(&parent.hash).expect("a leader holds its tip");
         let may_rest = updates.is_empty() && self.watched_until <= now;
@@ -147,12 +149,14 @@ impl Replica {
             if may_rest { idle_block_interval(&base.header, &base.state) } else { IDLE_BLOCK_INTERVAL };
         let has_upkeep_left = has_backlog(&base.state);
         if let Some(proposer) = &mut self.proposer {
-            proposer.has_upkeep_left = has_upkeep_left;
+            proposer.has_upkeep_left = has_upkeep_left && has_disk_room;
             if !updates.is_empty() || proposer.next_idle_block <= now {
                 proposer.last_needed = Height(parent.height.next().0 + u64::from(self.job.is_some()));
             }
             proposer.last_proposal = Some(now);
-            proposer.next_block = now + proposer.least_spacing();
+            // Empty blocks for a queue that must wait would only fill the log.
+            let pause = if has_disk_room { proposer.least_spacing() } else { SHORTEST_PERIOD / 4 };
+            proposer.next_block = now + pause;
             proposer.next_small_block = now + spacing;
             // If our link makes the blocks late, larger ones would only overflow it.
             proposer.most_late_spacing =
@@ -180,7 +184,8 @@ impl Replica {
 
     /// Takes a block's requests from the queue. Guaranteed requests need no room in the window, since there are few
     /// of them.
-    fn take_updates(&mut self, room: Weights, is_exhausted: bool) -> (Vec<(RequestKey, Update)>, Weights) {
+    fn take_updates(&mut self, ctx: &Ctx, room: Weights) -> (Vec<(RequestKey, Update)>, Weights) {
+        let is_exhausted = ctx.context.disk.is_exhausted();
         let (mut updates, mut weight) = (Vec::new(), Weights::default());
         while weight.all < BLOCK_WEIGHT
             && weight.bytes < room.bytes
@@ -189,7 +194,8 @@ impl Replica {
         {
             let pending = self.pool.get(&request).expect("only a pooled request is dequeued");
             // Rule X3: we would refuse it now. Each view that we lead would log it again, with its content.
-            if is_exhausted && pending.update.entry.signed.request.adds_a_name() {
+            let asked = &pending.update.entry.signed.request;
+            if is_exhausted && asked.adds_a_name() || disk_room::is_too_large(ctx, asked) {
                 self.pool.remove(&request);
                 continue;
             }

@@ -14,12 +14,16 @@ use keel_proof::{Header, RingId};
 
 use super::unreplayed::Unreplayed;
 use crate::ctx::Ctx;
-use crate::replica::Replica;
+use crate::replica::{Replica, disk_room};
 use crate::replicas::Replicas;
 
 /// The time between checkpoints, and so about how much work a restart replays. With a shorter period, the same map
 /// nodes would be rewritten more often.
 const PERIOD: Duration = Duration::from_secs(10);
+
+/// A disk that is short of room has checkpoints up to this often (rule X3). It then keeps an old state only for the next two,
+/// and that state may still be being read.
+pub(crate) const SHORTEST_PERIOD: Duration = Duration::from_millis(500);
 
 /// A checkpoint is taken early after this many updates, so that neither memory nor the time for a restart grows
 /// with the load.
@@ -113,14 +117,18 @@ impl Checkpoints {
         }
         *ctx.waits_for_checkpoint = is_late;
         let is_full = self.updates + self.next_updates <= updates;
-        let is_hurried = self.due.is_none() && (is_full || replicas.iter().any(Replica::is_in_the_past));
+        let needs_room = disk_room::calls_for_a_checkpoint(ctx);
+        let is_hurried =
+            self.due.is_none() && (is_full || needs_room || replicas.iter().any(Replica::is_in_the_past));
         if !std::mem::replace(&mut self.is_hurried, is_hurried) && is_hurried {
             ctx.out.push(Action::Write(Write::HurryCheckpoint));
         }
         *ctx.checkpoint_is_overdue = is_hurried && self.updates + OVERDUE * self.next_updates <= updates;
-        if self.due.take_if(|due| *due <= ctx.instant() || is_full).is_none() {
+        let sooner = if needs_room { PERIOD - SHORTEST_PERIOD } else { Duration::ZERO };
+        if self.due.take_if(|due| *due <= ctx.instant() + sooner || is_full).is_none() {
             return;
         }
+        ctx.unstored.on_checkpoint_begun();
         (self.last_updates, self.updates) = (updates.saturating_sub(self.updates), updates);
         ctx.out.push(Action::Write(Write::Mark));
         ctx.log_key();
@@ -166,6 +174,7 @@ impl Checkpoints {
             return;
         }
         ctx.out.push(Action::Write(Write::Forget));
+        ctx.unstored.on_checkpoint_stored();
         let tell = |(ring, header)| Action::Tell(Part::Chunks, Event::Checkpointed(ring, header));
         ctx.out.extend(self.storing.drain(..).map(tell));
         self.due = Some(ctx.instant() + PERIOD);

@@ -519,7 +519,7 @@ impl Request {
     /// Whether the request adds a name or metadata to the state. Deletes do not count, since only they can free a disk.
     pub fn adds_a_name(&self) -> bool {
         match self.op.plain() {
-            Op::Move(_) | Op::Stage(_) => true,
+            Op::Move(_) | Op::Stage(_) | Op::Publish(_) => true,
             Op::Call(call) => call.action.metadata().is_some(),
             _ => self.content().is_some(),
         }

@@ -21,6 +21,20 @@ impl Map {
         found
     }
 
+    /// The size of the unflushed nodes that this map has, and an earlier one had not.
+    pub fn bytes_added_to(&self, earlier: &Self) -> u64 {
+        let last_old = earlier.root.load(&*earlier.nodes).ok().map(|root| root.serial());
+        let mut wanted = Vec::from_iter(self.root.held.clone());
+        let mut bytes = 0;
+        while let Some(node) = wanted.pop() {
+            if Some(node.serial()) > last_old {
+                bytes += node.bytes().len() as u64;
+                wanted.extend(node.unflushed_children());
+            }
+        }
+        bytes
+    }
+
     /// A source of every node of this map, flushed or not.
     pub fn pin(&self) -> Arc<dyn NodeSource> {
         let unflushed = self.unflushed().into_iter().map(|node| (node.hash(), node)).collect();

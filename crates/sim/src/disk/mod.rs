@@ -69,6 +69,8 @@ struct Contents {
     hides_nodes: bool,
     /// The size of the disk, of which only chunks take any. `None` is without limit.
     capacity: Option<u64>,
+    /// The size of the new nodes of the largest checkpoint since the disk was last resized.
+    largest_checkpoint: u64,
     scrubbed: Option<Blob>,
     /// The versions that were set aside, each with its content if that was one chunk on this disk.
     set_aside: BTreeMap<(Key, VersionNumber), Option<Blob>>,
@@ -348,6 +350,8 @@ impl SimulatedDisk {
                 unflushed.extend(earlier.flat_map(|kept| kept.state.map().unflushed()));
                 contents.keeping.insert(ring, kept.map(|kept| kept.certificate.into_inner()));
             }
+            let bytes = unflushed.iter().map(|node| node.bytes().len() as u64).sum();
+            contents.largest_checkpoint = contents.largest_checkpoint.max(bytes);
             for node in unflushed {
                 node.mark_flushed();
                 contents.page_cache.iter_mut().for_each(|page_cache| page_cache.insert(node.hash()));
@@ -404,7 +408,13 @@ impl SimulatedDisk {
     }
 
     pub fn resize(&self, bytes: u64) {
-        self.contents.lock().capacity = Some(bytes);
+        let mut contents = self.contents.lock();
+        contents.capacity = Some(bytes);
+        contents.largest_checkpoint = 0;
+    }
+
+    pub fn largest_checkpoint(&self) -> u64 {
+        self.contents.lock().largest_checkpoint
     }
 
     pub fn used(&self) -> u64 {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_machine::RareEvent;
 use keel_proof::content::{Chunk, ChunkId, split};
-use keel_proof::{Blob, Condition, Hash, Op, Outcome, ServerId, Setting, SiteId};
+use keel_proof::{Blob, Condition, Deletion, Hash, Op, Outcome, ServerId, Setting, SiteId, VersionNumber};
 use keel_sim::{Ask, Capacity, Damage, Detail, Node, Shape, Sim, SiteLink};
 use keel_wire::Message;
 use keel_wire::chunks::{Relay, Step, ToChunks, Transfer};
@@ -446,6 +446,51 @@ fn a_ring_with_no_space_at_all_deletes_and_collects() {
     assert!(sim.run_until(limit, |sim| servers(0..4).iter().all(|member| sim.disk_used(*member) < MB)));
     save_new(&mut sim, "after", 100_000);
     assert_eq!(sim.check(), Ok(()));
+}
+
+/// A cluster with this many empty files, whose names take a kilobyte each. Returns those too.
+fn with_long_names(files: usize) -> (Sim, Vec<String>) {
+    let mut sim = without_history(&[]);
+    let names = Vec::from_iter((0..files).map(|nth| format!("{nth:01000}")));
+    for names in names.chunks(100) {
+        let ask = |name: &String| sim.ask(1, Ask::Save(sim.file(name), Blob::default(), Condition::Always));
+        Vec::from_iter(names.iter().map(ask)).into_iter().for_each(|call| _ = saved(&mut sim, call));
+    }
+    sim.run_for(secs(25));
+    (sim, names)
+}
+
+#[test]
+fn deletes_make_no_more_nodes_than_a_disk_has_room_for() {
+    for small in [servers(0..4), servers([3])] {
+        let (mut sim, names) = with_long_names(1500);
+        small.iter().for_each(|member| sim.resize_disk(*member, sim.disk_used(*member) + MB));
+        for names in names.chunks(100) {
+            let ask = |name: &String| sim.ask(1, Ask::Delete(sim.file(name), Condition::Always));
+            Vec::from_iter(names.iter().map(ask)).into_iter().for_each(|call| _ = saved(&mut sim, call));
+        }
+        sim.run_for(secs(25));
+        let since = sim.now();
+        save(&mut sim, 1, 100);
+        sim.run_for(secs(2));
+        for member in small {
+            let bytes = sim.largest_checkpoint(member);
+            assert!(bytes < MB, "a checkpoint of {bytes} bytes does not fit");
+            assert!(sim.has_voted_since(member, since));
+        }
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+#[test]
+fn the_last_margin_of_a_disk_takes_deletes_only_one_by_one() {
+    let (mut sim, names) = with_long_names(3);
+    servers(0..4).into_iter().for_each(|member| sim.resize_disk(member, sim.disk_used(member)));
+    let deletion = |path: &String| Deletion { path: path.clone(), version: VersionNumber(1) };
+    let both = Op::DeleteFiles(names[..2].iter().map(deletion).collect());
+    let call = sim.call(1, Ask::Administer(sim.file(&names[0]), both));
+    assert!(matches!(call.ended, Some((_, Err(_)))), "the last margin has taken a delete of many files");
+    delete(&mut sim, &names[2]);
 }
 
 // Known issue KC2c.

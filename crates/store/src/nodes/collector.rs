@@ -14,6 +14,9 @@
 //! unless a recovery goes back to an earlier state. So nothing is deleted for a checkpoint that a recovery has
 //! dropped: see `Nodes::delete_segments`.
 //!
+//! With under half of the disk's reserve left, room is *scarce*. Then each new root gets a round, any segment with a tenth of
+//! dead nodes is retired, and there is no grace period (rule X3).
+//!
 //! A secondary's archives of projects' rings are a cache. They may lack any node, and lose their oldest segments once
 //! they are too large together.
 
@@ -30,10 +33,16 @@ use parking_lot::Mutex;
 use super::archive::{Archive, LEAST_SEGMENT_BYTES, STRETCH_BYTES, Segment};
 use super::segment::{Table, Tag};
 use super::{Nodes, size_of_all, write_paced};
-use crate::Config;
+use crate::{Config, device};
 
 /// A segment is retired when less than this share of it is live. So three bytes freed cost at most two written.
 const LIVE_PERCENT: u64 = 40;
+const LIVE_PERCENT_IF_SCARCE: u64 = 90;
+
+/// Retiring takes space before it frees any. So a step moves no more once it has taken the free space divided by the first
+/// of these, and no segment's live nodes may take more than it divided by the second.
+const STEP_ONE_IN: u64 = 8;
+const SEGMENT_ONE_IN: u64 = 2;
 
 /// A retired segment is kept for at least this many later checkpoints of its ring. It is also kept for the
 /// configured grace period, unless the retired segments exceed both a quarter of the archive and [`GRACE_BYTES`].
@@ -84,8 +93,10 @@ struct Progress {
     settled_bytes: u64,
     /// The tags of the live nodes, sorted. They are kept only while `victims` is not empty.
     live: Vec<Tag>,
-    /// The segments that are still to be retired. The emptiest is last.
-    victims: Vec<u32>,
+    /// The segments that are still to be retired, each with the size of its live nodes. The emptiest is last.
+    victims: Vec<(u32, u64)>,
+    /// Whether room was scarce when the last round began.
+    was_scarce: bool,
     /// The retired segments, oldest first, each with the time and the checkpoint at which it was retired.
     retired: VecDeque<(u32, Instant, u64)>,
 }
@@ -155,9 +166,13 @@ impl Progress {
             nodes.evict(ring, |_| true);
             return Ok(());
         }
-        self.victims.retain(|victim| archive.has(*victim));
-        if self.is_due(archive, root) {
+        self.victims.retain(|(victim, _)| archive.has(*victim));
+        let space = || device::space_under(&nodes.folder).filter(|space| space.total > 0);
+        let free = || space().map_or(u64::MAX, |space| space.free);
+        let is_scarce = space().is_some_and(|space| !space.has_room_for_state(false));
+        if self.is_due(archive, root, is_scarce) {
             self.round = (root, self.checkpoints);
+            self.was_scarce = is_scarce;
             match self.choose_victims(archive, root, kept, is_cache) {
                 Ok(serial) => {
                     nodes.evict(ring, |node| node.serial() <= serial && !self.is_live(Tag::of(&node.hash())))
@@ -166,8 +181,12 @@ impl Progress {
                 Err(_) => self.settled_bytes = archive.bytes(),
             }
         }
-        let (mut moved, quota) = (0, written.max(LEAST_STEP_BYTES));
-        while let Some(victim) = self.victims.pop_if(|_| moved < quota) {
+        let most = usize::try_from(free() / STEP_ONE_IN).unwrap_or(usize::MAX).max(1);
+        let quota = if is_scarce { most } else { written.max(LEAST_STEP_BYTES).min(most) };
+        let mut moved = 0;
+        while let Some((victim, _)) =
+            self.victims.pop_if(|(_, live)| moved < quota && *live <= free() / SEGMENT_ONE_IN)
+        {
             moved += self.retire(archive, victim, quota)?;
         }
         if self.victims.is_empty() {
@@ -178,16 +197,19 @@ impl Progress {
         }
         let is_spent = |(_, since, checkpoint): &mut (_, Instant, u64)| {
             let is_crowded = archive.retired_bytes() > (archive.bytes() / 4).max(GRACE_BYTES);
-            (since.elapsed() >= config.node_grace || is_crowded)
+            (since.elapsed() >= config.node_grace || is_crowded || is_scarce)
                 && *checkpoint + GRACE_CHECKPOINTS <= self.checkpoints
         };
         let spent = std::iter::from_fn(|| self.retired.pop_front_if(is_spent));
         nodes.delete_segments(ring, header, spent.map(|(number, ..)| number))
     }
 
-    fn is_due(&self, archive: &Archive, root: Hash) -> bool {
+    fn is_due(&self, archive: &Archive, root: Hash, is_scarce: bool) -> bool {
         let has_grown = archive.bytes() > self.settled_bytes / 4 * 5 + LEAST_SEGMENT_BYTES;
         let (last_root, began) = self.round;
+        if is_scarce {
+            return root != last_root || !self.was_scarce;
+        }
         self.victims.is_empty()
             && root != last_root
             && (has_grown || began + ROUND_CHECKPOINTS <= self.checkpoints)
@@ -224,15 +246,17 @@ impl Progress {
         let mut segments = archive.weigh(&live);
         segments.retain(|(_, segment, _)| !segment.is_retired && segment.newest <= serial);
         // Every restart leaves a short segment behind. Count those as sparse, so that they are merged too.
+        let percent = if self.was_scarce { LIVE_PERCENT_IF_SCARCE } else { LIVE_PERCENT };
         let is_sparse =
-            |segment: &Segment, live| live * 100 < LIVE_PERCENT * segment.length.max(LEAST_SEGMENT_BYTES);
+            |segment: &Segment, live| live * 100 < percent * segment.length.max(LEAST_SEGMENT_BYTES);
         let stays = |(_, segment, live): &(u32, Segment, u64)| {
             if is_sparse(segment, *live) { *live } else { segment.length }
         };
         self.settled_bytes = segments.iter().map(stays).sum();
         segments.retain(|(_, segment, live)| is_sparse(segment, *live));
         segments.sort_by_key(|(_, segment, live)| std::cmp::Reverse(live * 1000 / segment.length.max(1)));
-        (self.live, self.victims) = (live, segments.into_iter().map(|(number, ..)| number).collect());
+        (self.live, self.victims) =
+            (live, segments.into_iter().map(|(number, _, live)| (number, live)).collect());
         Ok(serial)
     }
 
@@ -258,5 +282,81 @@ impl Progress {
             self.retired.push_back((number, Instant::now(), self.checkpoints));
         }
         Ok(moved)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use borsh::BorshDeserialize;
+    use keel_machine::Space;
+    use keel_proof::state::State;
+    use keel_proof::{Key, ProjectId, PublicKey, RequestId, Time, Version, VersionNumber};
+
+    use super::*;
+    use crate::shared::Shared;
+
+    const RING: RingId = RingId(1);
+    const FILES: u64 = 40_000;
+
+    fn stored(nodes: &Nodes, state: &State, number: u64, files: impl Iterator<Item = u64>) -> State {
+        let mut changes = state.change();
+        let version = Version {
+            number: VersionNumber(number),
+            author: PublicKey([0; 32]),
+            request: RequestId(Hash::default()),
+            time: Time(0),
+            content: None,
+            metadata: Default::default(),
+            stack: Default::default(),
+            born: Default::default(),
+        };
+        for file in files {
+            changes.add_version(&Key::new(ProjectId(1), format!("{file:060}")), None, &version).unwrap();
+        }
+        let state = changes.finish().unwrap();
+        nodes.hurry(true);
+        nodes.flush(RING, &state.map().unflushed(), 0).unwrap();
+        state
+    }
+
+    /// The size of an archive that is about a quarter dead throughout, before and after some steps with this much free.
+    fn collect_with(free: u64) -> (u64, u64) {
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config::new(Role::Primary);
+        let nodes = Shared::open(folder.path(), &config, &[], Box::new(drop)).unwrap().nodes;
+        let first = stored(&nodes, &State::empty(nodes.source(RING)), 1, 0..FILES);
+        let state = stored(&nodes, &first, 2, (0..FILES).filter(|file| file % 400 < 100));
+        let zeros = Header::deserialize_reader(&mut io::repeat(0)).unwrap();
+        let header = Header { root: state.root(), ..zeros };
+        let size = || {
+            let files = device::numbered(&nodes.folder, RING.0).read_dir().unwrap();
+            files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>()
+        };
+        let before = size();
+        device::SPACE.set(Some(Space { free, total: 1 << 40 }));
+        let collector = Collector::default();
+        for _ in 0..=GRACE_CHECKPOINTS {
+            let collector = collector.clone();
+            let step = Collection { collector, ring: RING, header: header.clone(), kept: None, written: 0 };
+            step.run(&nodes, 1, &config).unwrap();
+        }
+        let mut hashes = Vec::new();
+        map::each_hash(&Uncached(&nodes.archive(RING)), state.root(), |hash| hashes.push(*hash)).unwrap();
+        assert!(hashes.iter().all(|hash| nodes.archive(RING).read(hash).unwrap().is_some()));
+        (before, size())
+    }
+
+    #[test]
+    fn dead_nodes_go_at_once_if_room_is_scarce() {
+        let (before, after) = collect_with(1 << 30);
+        assert!(after < before / 10 * 9, "{before} bytes became {after}");
+        let (before, after) = collect_with(2 << 30);
+        assert_eq!(before, after);
+    }
+
+    #[test]
+    fn no_node_is_moved_without_room_for_it() {
+        let (before, after) = collect_with(100_000);
+        assert_eq!(before, after);
     }
 }
