@@ -24,6 +24,11 @@ See [replaying from disk](../replaying-from-disk.md#a-replay-within-its-memory).
 
 `a_replay_waits_for_its_checkpoints_and_fetches_no_block_twice` in `sim/tests/seats/long_absences.rs`. The rows `away` and `wipe` of `lab/size.sh` try the full size, and print the member's peak memory. The prefetch across epochs has no test.
 
+## On slow disks
+
+A model later gave each member's disk 500 reads a second, in a ring of 3 million files that took 60 saves a second. One member had missed a burst, and one peer lacked those blocks. The member never voted again: it began 11 copies in three minutes, and dropped 26 sources.
+[Slow is not failed](../slow-is-not-failed.md) has the causes, the fix and its tests.
+
 ## What is left
 
 SZ2a: an emptied member replayed only about 3,600 updates a second, for no known reason. Neither row of `lab/size.sh` has been run at 5,000 saves a second since the fix.

@@ -17,10 +17,18 @@ impl Delays {
         self.0.insert(source, delay);
     }
 
+    /// The least delay of these sources. One that has not been timed has none.
+    pub fn least<'a>(&self, sources: impl Iterator<Item = &'a ServerId>) -> Option<Duration> {
+        sources.map(|source| self.of(source)).min()
+    }
+
+    fn of(&self, source: &ServerId) -> Duration {
+        self.0.get(source).copied().unwrap_or_default()
+    }
+
     /// The sources that no other is much quicker than. One that has not been timed counts as quick.
     pub fn quick(&self, sources: &[ServerId]) -> Vec<ServerId> {
-        let delay = |source: &ServerId| self.0.get(source).copied().unwrap_or_default();
-        let most = sources.iter().map(delay).min().unwrap_or_default().saturating_mul(2).max(SLUGGISH);
-        sources.iter().copied().filter(|source| delay(source) <= most).collect()
+        let most = self.least(sources.iter()).unwrap_or_default().saturating_mul(2).max(SLUGGISH);
+        sources.iter().copied().filter(|source| self.of(source) <= most).collect()
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use keel_execution::{Rules, has_upkeep};
 use keel_machine::{Action, Context, Lookup, Peer, PrefetchClass, Prefetcher, Snapshot, Ticket};
 use keel_proof::content::ChunkId;
-use keel_proof::{Block, RingId};
+use keel_proof::{Block, Hash, RingId};
 use keel_wire::reads::{Purpose, ToMirror, ToReads, Wanted};
 
 use crate::cache::lender::Loan;
@@ -34,6 +34,8 @@ pub enum Waiting {
     Loan(RingId, Loan),
     /// A step of the fill with this number.
     Fill(RingId, u64),
+    /// A state transfer's look at our own disk. It holds a clone of this, and goes on once that is the only one.
+    Look(RingId, Arc<()>),
 }
 
 impl Prefetches {
@@ -66,6 +68,23 @@ impl Prefetches {
     pub fn fill(&mut self, ring: RingId, number: u64, step: Lookup, out: &mut Vec<Action>) -> bool {
         let waiting = Waiting::Fill(ring, number);
         self.prefetcher.start_in(PrefetchClass::Bulk, waiting, BULK_CHUNK_BYTES, vec![step], out).is_none()
+    }
+
+    /// Starts reading the nodes that a state transfer may have already, unless they are in memory or there is no room.
+    /// `token` is held until they have been read.
+    pub fn look(
+        &mut self,
+        context: &Context,
+        ring: RingId,
+        hashes: Vec<Hash>,
+        token: &Arc<()>,
+        out: &mut Vec<Action>,
+    ) {
+        let read = Lookup::new(move |disk| disk.load_nodes(ring, &hashes));
+        if !context.disk.try_in_memory(&read) {
+            let waiting = Waiting::Look(ring, Arc::clone(token));
+            self.prefetcher.start_in(PrefetchClass::Bulk, waiting, BULK_CHUNK_BYTES, vec![read], out);
+        }
     }
 
     /// Starts reading a chunk for a member's refill. Returns whether there was room.
@@ -107,7 +126,8 @@ impl Prefetches {
             | Waiting::Pushes(_)
             | Waiting::Refill(..)
             | Waiting::Loan(..)
-            | Waiting::Fill(..) => None,
+            | Waiting::Fill(..)
+            | Waiting::Look(..) => None,
         }
     }
 
@@ -121,7 +141,11 @@ impl Prefetches {
         self.prefetcher.cancel(|work| match work {
             Waiting::Message(from, _) => *from == peer,
             Waiting::Read(read) => Peer::Client(read.reader.link) == peer,
-            Waiting::Pushes(_) | Waiting::Refill(..) | Waiting::Loan(..) | Waiting::Fill(..) => false,
+            Waiting::Pushes(_)
+            | Waiting::Refill(..)
+            | Waiting::Loan(..)
+            | Waiting::Fill(..)
+            | Waiting::Look(..) => false,
         });
     }
 }

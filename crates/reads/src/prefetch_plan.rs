@@ -1,9 +1,7 @@
 //! What to [prefetch](crate::prefetch) for a message.
 
 use keel_machine::Lookup;
-use keel_proof::RingId;
 use keel_proof::content::ChunkId;
-use keel_proof::map::Node;
 use keel_wire::reads::{ToMirror, ToReads};
 
 use crate::mirror::Mirror;
@@ -34,18 +32,6 @@ pub fn lookups_for(mirror: &Mirror, message: &ToReads) -> Vec<Lookup> {
             let (ring, hashes) = (*ring, hashes[..hashes.len().min(NODES_A_FETCH)].to_vec());
             vec![Lookup::new(move |disk| disk.load_nodes(ring, &hashes))]
         }
-        // A state transfer looks on its own disk for each child of each node that it receives.
-        (ToReads::Mirror { ring, message: ToMirror::Nodes { nodes, .. } }, _) if mirror.is_copying() => {
-            let branches = nodes.iter().filter_map(|(_, bytes)| Node::decode(bytes.clone()).ok());
-            branches.take(NODES_A_FETCH).map(|node| read_children(*ring, node)).collect()
-        }
         _ => Vec::new(),
     }
-}
-
-fn read_children(ring: RingId, node: Node) -> Lookup {
-    Lookup::new(move |disk| {
-        let nodes = disk.nodes(ring);
-        node.children().for_each(|child| drop(nodes.node(&child)));
-    })
 }

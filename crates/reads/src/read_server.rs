@@ -195,6 +195,8 @@ impl ReadServer {
             Some(Waiting::Pushes(ring)) => {
                 self.mirrors.get_mut(&ring).into_iter().for_each(Mirror::resume_pushes)
             }
+            // The mirror is then polled.
+            Some(Waiting::Look(ring, _token)) => _ = self.mirrors.get_mut(&ring),
             Some(Waiting::Fill(ring, number)) => {
                 if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, ring, out) {
                     mirror.on_walked(&mut ctx, number);

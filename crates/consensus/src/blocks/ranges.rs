@@ -18,11 +18,11 @@ pub(crate) const RANGES_AHEAD: usize = 16;
 const MOST_BYTES: usize = 2 * 1024 * 1024;
 const LEAST_BYTES: usize = 32 * 1024;
 
-/// A peer with outstanding requests counts as failed once it has sent no range for this long. If all of them are that
-/// slow, our own link is to blame, and they are given twice as long.
+/// A peer's range is asked of another once it has sent none for this long, or for twice as long as its last one took. If
+/// all peers are that slow, they are given twice as long. An answer is taken however late it comes.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// A replay is given up if nothing has become final for this long.
+/// A replay is given up once it has waited this long for its peers, and none has sent a range.
 const STALLED: Duration = Duration::from_secs(30);
 
 /// The leader counts as this many times slower than it is, since every proposal needs its link.
@@ -39,7 +39,7 @@ pub(crate) struct Ranges {
     patience: Duration,
     sources: BTreeMap<ServerId, Source>,
     final_height: Height,
-    /// For how long that has stood still, as of this time.
+    /// For how long we have waited in vain, as of this time.
     stalled: (Duration, Instant),
 }
 
@@ -53,10 +53,12 @@ struct Range {
 
 #[derive(Default)]
 struct Source {
-    /// How long the peer's last range took to arrive, or [`PATIENCE`] after a failure.
+    /// How long the peer's last range took to arrive, and at least [`PATIENCE`] after a failure.
     took: Option<Duration>,
-    /// When the peer last sent a range.
-    answered: Instant,
+    /// When the peer last sent a range, and for how long it had been silent by then.
+    answered: Option<(Instant, Duration)>,
+    /// The ranges that we no longer expect of the peer, though it may still be reading them, and when each was asked for.
+    written_off: BTreeMap<Height, Instant>,
     /// A peer that has failed is not asked again until the final height has advanced.
     failure: Option<Failure>,
 }
@@ -97,19 +99,26 @@ impl Ranges {
         Self { block_bytes: bytes / blocks.max(1), range_bytes: small.most_bytes, ..small }
     }
 
-    /// Whether a replay still has a chance. If every peer has failed and none has denied, they are all tried again.
-    pub fn go_on_replaying(&mut self, now: Instant) -> bool {
-        let has = |failure| self.sources.values().any(|source| source.failure == Some(failure));
-        if !self.can_advance() && has(Failure::Denied) {
-            return false;
+    /// Whether a replay still has a chance. Once every peer has failed, those that were only slow are tried again, unless the
+    /// others have denied, and they are at most `faults` that have never sent a range.
+    pub fn go_on_replaying(&mut self, now: Instant, faults: usize) -> bool {
+        if !self.can_advance() {
+            let is_denied = self.sources.values().any(|source| source.failure == Some(Failure::Denied));
+            let slow =
+                Vec::from_iter(self.sources.values_mut().filter(|it| it.failure == Some(Failure::Passing)));
+            if is_denied && slow.len() <= faults && slow.iter().all(|source| source.answered.is_none()) {
+                return false;
+            }
+            if !slow.is_empty() {
+                self.patience = (self.patience * 2).min(STALLED);
+            }
+            slow.into_iter().for_each(|source| source.failure = None);
         }
-        if !self.can_advance() && has(Failure::Passing) {
-            self.sources.values_mut().for_each(|source| source.failure = None);
-            self.patience = (self.patience * 2).min(STALLED);
-        }
-        // A longer step is a pause of this process.
         let (stalled, last) = self.stalled;
-        self.stalled = (stalled + now.since(last).min(PATIENCE), now);
+        let is_executing = self.next_certificate().is_some();
+        // A longer step is a pause of this process.
+        let waited = if is_executing { Duration::ZERO } else { now.since(last).min(PATIENCE) };
+        self.stalled = (stalled + waited, now);
         stalled < STALLED
     }
 
@@ -156,47 +165,79 @@ impl Ranges {
         source.is_none_or(|source| source.failure.is_none()).then(|| took * (owed + 1) * penalty)
     }
 
+    /// Whether this peer was asked for that range, and has not answered.
     pub fn expects(&self, from: ServerId, above: Height) -> bool {
         self.ranges.get(&above).is_some_and(|range| range.is_owed_by(from))
+            || self.sources.get(&from).is_some_and(|source| source.written_off.contains_key(&above))
     }
 
-    /// Records the arrival of a range. It may end lower or higher than was requested, since it must end at a
-    /// certificate that the peer has.
+    /// Records the arrival of a range, and returns whether it is still needed. It may end lower or higher than was
+    /// requested, since it must end at a certificate that the peer has.
     pub fn on_arrived(
         &mut self,
         now: Instant,
-        above: Height,
+        (from, above): (ServerId, Height),
         certificate: Verified<Certificate>,
         bytes: usize,
-    ) {
-        let Some(range) = self.ranges.get_mut(&above) else { return };
-        range.up_to = certificate.header.height;
-        range.certificate = Some(certificate);
-        self.block_bytes = bytes / (range.up_to.0 - above.0) as usize;
-        let took = now.since(range.asked);
+    ) -> bool {
+        let is_awaited = self.write_off(above);
+        let is_needed = is_awaited || self.first_gap().is_some_and(|(covered, _)| covered == above);
+        let source = self.sources.entry(from).or_default();
+        let asked = source.written_off.remove(&above).unwrap_or(now);
+        let took = now.since(asked);
+        source.took = Some(took);
+        source.answered = Some((now, now.since(source.silent_since(asked))));
         if took < PATIENCE / 2 {
             self.range_bytes = (self.range_bytes * 2).min(self.most_bytes);
         } else if took > PATIENCE {
             self.range_bytes = (self.range_bytes / 2).max(LEAST_BYTES);
         }
-        let source = self.sources.entry(range.from).or_default();
-        (source.took, source.answered) = (Some(took), now);
+        // The next range counts once it is final. A liar could send it with a bad block again and again.
+        if above != self.final_height {
+            self.excuse_delay(now);
+        }
+        if !is_needed {
+            return false;
+        }
+        let up_to = certificate.header.height;
+        self.block_bytes = bytes / (up_to.0 - above.0) as usize;
+        self.ranges.insert(above, Range { up_to, from, asked, certificate: Some(certificate) });
+        true
     }
 
-    /// Marks a peer as failed, and forgets its outstanding ranges so that they are requested from others.
+    /// Stops waiting for a range from the peer that owes it. Returns whether any did.
+    fn write_off(&mut self, above: Height) -> bool {
+        let owed = self.ranges.extract_if(above..=above, |_, range| range.certificate.is_none()).next();
+        let Some((_, range)) = owed else { return false };
+        let written_off = &mut self.sources.entry(range.from).or_default().written_off;
+        written_off.entry(above).or_insert(range.asked);
+        if written_off.len() > 2 * RANGES_AHEAD {
+            written_off.pop_first();
+        }
+        true
+    }
+
+    /// Marks a peer as failed, so that its outstanding ranges are requested from others.
     pub fn on_failed(&mut self, peer: ServerId, failure: Failure) {
-        self.ranges.retain(|_, range| !range.is_owed_by(peer));
-        let source = self.sources.entry(peer).or_default();
-        (source.took, source.failure) = (Some(PATIENCE), Some(failure));
+        let owed = self.ranges.iter().filter(|(_, range)| range.is_owed_by(peer));
+        for above in Vec::from_iter(owed.map(|(above, _)| *above)) {
+            self.write_off(above);
+        }
+        self.sources.entry(peer).or_default().fail(failure);
     }
 
+    /// Has the lowest range asked of another peer, if its own is late. The rest wait their turn, since slow disks would only
+    /// be slower for reading each range twice.
     pub fn fail_silent_peers(&mut self, now: Instant) {
-        let answered = |peer| self.sources.get(&peer).map(|source| source.answered).unwrap_or_default();
-        let is_late = |range: &&Range| {
-            range.certificate.is_none() && now.since(range.asked.max(answered(range.from))) > self.patience
+        let Some((&above, &Range { from, asked, certificate: None, .. })) = self.ranges.first_key_value()
+        else {
+            return;
         };
-        for peer in Vec::from_iter(self.ranges.values().filter(is_late).map(|range| range.from)) {
-            self.on_failed(peer, Failure::Passing);
+        let source = self.sources.entry(from).or_default();
+        let pace = source.answered.map_or(Duration::ZERO, |(_, silence)| silence);
+        if now.since(source.silent_since(asked)) > self.patience.max(pace * 2).min(STALLED) {
+            source.fail(Failure::Passing);
+            self.write_off(above);
         }
     }
 
@@ -216,6 +257,21 @@ impl Ranges {
             self.sources.values_mut().for_each(|source| source.failure = None);
             self.stalled = (Duration::ZERO, now);
         }
+    }
+}
+
+impl Source {
+    fn fail(&mut self, failure: Failure) {
+        if failure == Failure::Denied {
+            self.written_off.clear();
+        }
+        self.took = self.took.max(Some(PATIENCE));
+        self.failure = Some(failure);
+    }
+
+    /// Since when the peer has owed us a range that was asked for then, and has sent no other.
+    fn silent_since(&self, asked: Instant) -> Instant {
+        self.answered.map_or(asked, |(at, _)| at.max(asked))
     }
 }
 

@@ -82,7 +82,7 @@ pub(super) struct CatchUp {
     sources: BTreeMap<ServerId, Source>,
     /// Set while the gap is fetched in ranges, and not by hash.
     pub ranges: Option<Ranges>,
-    /// The ranges that peers have requested and that we have not sent yet, oldest first.
+    /// The ranges that peers have requested and that we have not sent yet, lowest first.
     pub range_requests: Vec<(ServerId, Height, Height)>,
     /// For each peer, how many of its ranges are being read from our disk.
     pub range_reads: BTreeMap<ServerId, usize>,

@@ -43,7 +43,8 @@ impl Replica {
             self.send(ctx, peer, ToMember::FetchRange { above, up_to });
         }
         if self.is_far_behind() {
-            self.catch_up.has_given_up_replay |= !ranges.go_on_replaying(ctx.instant());
+            self.catch_up.has_given_up_replay |=
+                !ranges.go_on_replaying(ctx.instant(), self.pbft.committee().faults());
             self.catch_up.ranges = Some(ranges);
         } else if ranges.can_advance() {
             self.catch_up.ranges = Some(ranges);
@@ -96,12 +97,13 @@ impl Replica {
         {
             let weight = |it: &FullBlock| full_block_bytes(it) + ENTRY_BYTES * it.block.batch.entries.len();
             let bytes = full_blocks.iter().map(weight).sum();
-            ranges.on_arrived(ctx.instant(), above, certificate.clone(), bytes);
-            for full_block in full_blocks {
-                self.receive(full_block.block.header.hash(), full_block, Origin::Certified, from);
+            if ranges.on_arrived(ctx.instant(), (from, above), certificate.clone(), bytes) {
+                for full_block in full_blocks {
+                    self.receive(full_block.block.header.hash(), full_block, Origin::Certified, from);
+                }
+                ctx.rare(self.ring(), RareEvent::FetchedBlocks);
+                self.finalize_ranges(ctx);
             }
-            ctx.rare(self.ring(), RareEvent::FetchedBlocks);
-            self.finalize_ranges(ctx);
         } else {
             ranges.on_failed(from, Failure::Denied);
         }

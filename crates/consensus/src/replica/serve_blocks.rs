@@ -62,11 +62,15 @@ impl Replica {
     }
 
     /// Queues a peer's request for a range. A request that exceeds the peer's rate is delayed and not dropped,
-    /// since the peer would take silence for a failure.
+    /// since the peer would take silence for a failure. The lowest range goes first, since it holds up the others.
     pub(super) fn on_fetch_range(&mut self, ctx: &mut Ctx, from: ServerId, above: Height, up_to: Height) {
         let waiting = &mut self.catch_up.range_requests;
-        if waiting.iter().filter(|(peer, ..)| *peer == from).count() < RANGES_AHEAD {
-            waiting.push((from, above, up_to));
+        waiting.retain(|(peer, earlier, _)| (*peer, *earlier) != (from, above));
+        let place = waiting.partition_point(|(_, other, _)| *other <= above);
+        waiting.insert(place, (from, above, up_to));
+        let surplus = waiting.iter().enumerate().filter(|(_, (peer, ..))| *peer == from).nth(RANGES_AHEAD);
+        if let Some((place, _)) = surplus {
+            waiting.remove(place);
         }
         self.serve_ranges(ctx);
     }

@@ -9,6 +9,7 @@
 //! - The deepest nodes are requested first, so the window bounds the memory, whatever the map's size.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Action, Instant, Write};
@@ -28,8 +29,6 @@ pub const WINDOW: usize = 32 * NODES_A_FETCH;
 const NARROWEST: usize = 64;
 const FIRST_WINDOW: usize = 192;
 const QUEUED: Duration = Duration::from_millis(250);
-/// How long a source may take for each message, beyond its round trip.
-const PATIENCE: Duration = Duration::from_secs(2);
 /// A source is timed by this many answers at least, and for at least this long.
 const TIMED_ANSWERS: u32 = 2;
 const TIMED_FOR: Duration = Duration::from_secs(2);
@@ -48,12 +47,20 @@ pub struct Descent {
     pub base: Option<Base>,
     /// The nodes to visit, as a stack.
     wanted: Vec<(Hash, Visit)>,
+    /// The next of those, which our own disk is reading for as long as `looking` is shared.
+    next: Vec<(Hash, Visit)>,
+    looking: Arc<()>,
     asked: BTreeMap<Hash, Visit>,
     /// The most nodes that may be in `asked`.
     window: usize,
     quickest: Duration,
-    /// The requests that may be unanswered, each with its deadline, oldest first.
+    /// The requests that may be unanswered, oldest first, each with the time at which its round trip ends.
     fetches: VecDeque<(Instant, Vec<Hash>)>,
+    /// When a request was last answered in full.
+    answered: Instant,
+    /// How long the source may take from one such answer to the next. The time that a request waits behind our earlier
+    /// ones does not count.
+    pub patience: Duration,
     open: BTreeMap<Hash, Open>,
     /// The finished nodes that are yet to be written, children before parents.
     unwritten: Vec<(Hash, Blob)>,
@@ -98,17 +105,21 @@ struct Open {
 }
 
 impl Descent {
-    pub fn new(source: ServerId, root: Hash, base: Option<Base>) -> Self {
+    pub fn new(source: ServerId, root: Hash, base: Option<Base>, patience: Duration) -> Self {
         let (asked, fetches, open, unwritten) = Default::default();
         Self {
             source,
             root,
             base,
             wanted: vec![(root, Visit::default())],
+            next: Vec::new(),
+            looking: Arc::default(),
             asked,
             window: FIRST_WINDOW,
             quickest: Duration::MAX,
             fetches,
+            answered: Instant::default(),
+            patience,
             open,
             unwritten,
             has_root: false,
@@ -127,7 +138,19 @@ impl Descent {
     }
 
     pub fn is_late(&self, ctx: &Ctx) -> bool {
-        self.fetches.front().is_some_and(|(due, _)| ctx.passed(*due))
+        self.due().is_some_and(|due| ctx.passed(due))
+    }
+
+    fn due(&self) -> Option<Instant> {
+        self.fetches.front().map(|(soonest, _)| self.answered.max(*soonest) + self.patience)
+    }
+
+    fn has_more(&self) -> bool {
+        !self.wanted.is_empty() || !self.next.is_empty()
+    }
+
+    fn is_looking(&self) -> bool {
+        Arc::strong_count(&self.looking) > 1
     }
 
     /// The mean time that the source has lately taken beyond its round trip, if it has been timed for long enough.
@@ -139,7 +162,7 @@ impl Descent {
 
     /// Whether we are leaving the source with nodes still to fetch, and it owes us none.
     pub fn has_left(&self) -> bool {
-        self.is_leaving && self.fetches.is_empty() && !self.wanted.is_empty()
+        self.is_leaving && self.fetches.is_empty() && self.has_more()
     }
 
     fn nodes_a_fetch(&self) -> usize {
@@ -148,17 +171,14 @@ impl Descent {
 
     fn can_go_on(&self, refill: Option<&Refill>) -> bool {
         !self.is_leaving
-            && !self.wanted.is_empty()
+            && self.has_more()
+            && !self.is_looking()
             && self.asked.len() + self.nodes_a_fetch() <= self.window
             && refill.is_none_or(Refill::has_room)
     }
 
     pub fn deadline(&self, refill: Option<&Refill>) -> Option<Instant> {
-        if self.can_go_on(refill) || self.has_left() {
-            Some(Instant::default())
-        } else {
-            self.fetches.front().map(|(due, _)| *due)
-        }
+        if self.can_go_on(refill) || self.has_left() { Some(Instant::default()) } else { self.due() }
     }
 
     pub fn receive(
@@ -178,18 +198,20 @@ impl Descent {
 
     /// Does one message's worth of work, so that reads of other rings are not held up.
     pub fn poll(&mut self, ctx: &mut Ctx, mut refill: Option<&mut Refill>) -> Result<(), Invalid> {
+        if self.can_go_on(refill.as_deref()) && self.next.is_empty() {
+            self.next = self.wanted.split_off(self.wanted.len().saturating_sub(NODES_A_FETCH));
+            let hashes = self.next.iter().map(|(hash, _)| *hash).collect();
+            ctx.shared.prefetches.look(&ctx.topology.context, ctx.ring, hashes, &self.looking, ctx.out);
+        }
         if self.can_go_on(refill.as_deref()) {
             let (disk, mut hashes) = (ctx.topology.context.disk.nodes(ctx.ring), Vec::new());
-            for _ in 0..NODES_A_FETCH {
-                let has_room = hashes.len() < self.nodes_a_fetch();
-                let Some((hash, visit)) = self.wanted.pop_if(|_| has_room) else { break };
+            while hashes.len() < self.nodes_a_fetch()
+                && let Some((hash, visit)) = self.next.pop()
+            {
                 if self.asked.contains_key(&hash) || self.open.contains_key(&hash) {
                     return Err(TWO_PARENTS);
                 }
                 if let Ok(node) = disk.node(&hash) {
-                    if node.level() == 1 && self.base.is_none_or(|base| node.serial() > base.serial) {
-                        disk.foresee(&Vec::from_iter(node.children()));
-                    }
                     self.visit(&node, visit, true, refill.as_deref_mut())?;
                 } else {
                     self.asked.insert(hash, visit);
@@ -198,20 +220,21 @@ impl Descent {
             }
             if !hashes.is_empty() && self.source == ctx.topology.context.me {
                 // We are reading our own state again, and it still lacks these.
+                self.patience = Duration::ZERO;
                 self.fetches.push_back((ctx.now.instant, hashes));
             } else if !hashes.is_empty() {
-                self.fetches
-                    .push_back((ctx.after(PATIENCE + ctx.topology.round_trip(self.source)), hashes.clone()));
+                self.fetches.push_back((ctx.after(ctx.topology.round_trip(self.source)), hashes.clone()));
                 ctx.send(self.source, ToMirror::FetchNodes { root: self.root, hashes });
             }
         }
         let answered =
             |(_, hashes): &mut (_, Vec<Hash>)| !hashes.iter().any(|hash| self.asked.contains_key(hash));
-        while let Some((due, hashes)) = self.fetches.pop_front_if(answered) {
+        while let Some((soonest, hashes)) = self.fetches.pop_front_if(answered) {
             let began = ctx.now.instant;
+            self.answered = began;
             let timing = self.timing.get_or_insert(Timing { began, answers: 0, delays: Duration::ZERO });
             timing.answers += 1;
-            let delay = PATIENCE.saturating_sub(due.since(ctx.now.instant));
+            let delay = ctx.now.instant.since(soonest);
             timing.delays += delay;
             self.quickest = self.quickest.min(delay);
             let is_prompt = delay <= self.quickest + QUEUED;

@@ -2,9 +2,9 @@
 //! of the catalog copies only the map. A member copies all the content too.
 //!
 //! We ask the sources to pin their newest state, pick one of those offers, and fetch the nodes that we lack. The blocks
-//! that the ring certifies meanwhile are replayed afterwards (rule R7). A slow or lying source is dropped, and the verified
-//! nodes that it sent are kept. A source that is in time and yet sluggish is compared with the others, since our link may
-//! be to blame.
+//! that the ring certifies meanwhile are replayed afterwards (rule R7). A lying source is dropped, and the verified
+//! nodes that it sent are kept. A slow one is compared with the others, since all may be as slow, or our link may be to blame.
+//! So a member waits for a source twice as long as the best other has taken.
 //!
 //! A member lists the content to its chunks part in a second pass over the nodes, on its own disk. Fetching that may take
 //! hours, for which no source should have to keep an old state's nodes.
@@ -35,6 +35,9 @@ pub use supply::Supply;
 /// answered.
 const OFFERS: Duration = Duration::from_millis(1500);
 const RECENT: Duration = Duration::from_secs(2);
+/// The least and the most that a source is given for each answer, beyond its round trip.
+const PATIENCE: Duration = Duration::from_secs(2);
+const MOST_PATIENCE: Duration = Duration::from_secs(30);
 /// An urgent transfer waits only this long for the content, which is enough for a short absence.
 const URGENT_REFILL: Duration = Duration::from_secs(1);
 /// How often a transfer that has no room on the disk looks again.
@@ -207,6 +210,25 @@ impl Transfer {
         }
     }
 
+    /// How long to wait for each of this source's answers. A follower can turn to another parent.
+    fn patience_with(&self, source: ServerId) -> Duration {
+        if self.refill.is_none() {
+            return PATIENCE;
+        }
+        let best_other = self.delays.least(self.sources.iter().filter(|other| **other != source));
+        best_other.map_or(MOST_PATIENCE, |delay| delay.saturating_mul(2).clamp(PATIENCE, MOST_PATIENCE))
+    }
+
+    /// Turns from a source that has sent no answer in this time. A member comes back to it if the others are no better.
+    fn on_late(&mut self, ctx: &mut Ctx, source: ServerId, waited: Duration) {
+        if self.refill.is_some() && (PATIENCE..MOST_PATIENCE).contains(&waited) {
+            self.delays.note(source, waited * 2);
+            self.choose_again(ctx);
+        } else {
+            self.drop_source(ctx, source, Offence::Slow);
+        }
+    }
+
     fn drop_source(&mut self, ctx: &mut Ctx, source: ServerId, offence: Offence) {
         ctx.rare(RareEvent::DroppedCopySource);
         self.sources.retain(|other| *other != source);
@@ -304,7 +326,8 @@ impl Transfer {
             if let Err(why) = descent.poll(ctx, self.refill.as_mut().filter(|_| self.refilling.is_some())) {
                 self.catch(ctx, source, why);
             } else if descent.is_late(ctx) {
-                self.drop_source(ctx, source, Offence::Slow);
+                let waited = descent.patience;
+                self.on_late(ctx, source, waited);
             } else if descent.has_left() {
                 self.choose_again(ctx);
             } else if let Some(delay) = descent.take_delay(ctx) {
@@ -377,7 +400,7 @@ impl Transfer {
                     let pin = Write::Pin(ctx.ring, header.time, Pinned::All(header.range.clone()));
                     ctx.out.push(Action::Write(pin));
                 }
-                let descent = Descent::new(source, header.root, self.base);
+                let descent = Descent::new(source, header.root, self.base, self.patience_with(source));
                 Stage::Fetching(snapshot, descent)
             }
             None => match self.fallback.take() {
@@ -401,7 +424,12 @@ impl Transfer {
         match &mut self.refill {
             Some(refill) if self.refilling.is_none() => {
                 refill.begin_walk();
-                *descent = Descent::new(descent.source, snapshot.certificate.header.root, self.base);
+                *descent = Descent::new(
+                    descent.source,
+                    snapshot.certificate.header.root,
+                    self.base,
+                    descent.patience,
+                );
                 self.refilling = Some(ctx.now.instant);
             }
             Some(refill) if !refill.is_done() && !is_cut_short => {}

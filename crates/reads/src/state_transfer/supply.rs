@@ -11,6 +11,7 @@ use keel_proof::state::State;
 use keel_proof::{Epoch, Hash, ServerId};
 use keel_wire::reads::ToMirror;
 
+use super::MOST_PATIENCE;
 use super::descent::{self, NODES_A_FETCH};
 use crate::budget::{TO_PRIMARIES, TO_SECONDARIES};
 use crate::chain::Chain;
@@ -72,7 +73,9 @@ impl Supply {
             |copier: &&mut Copier| copier.pinned.as_ref().is_some_and(|pinned| pinned.state.root() == root);
         match self.copier(ctx, from).filter(pins_it) {
             Some(copier) if copier.nodes.len() < descent::WINDOW => {
-                copier.nodes.extend(hashes.iter().take(NODES_A_FETCH))
+                // Our disk may take as long for the next request as the copier will wait.
+                copier.until = copier.until.max(ctx.after(MOST_PATIENCE));
+                copier.nodes.extend(hashes.iter().take(NODES_A_FETCH));
             }
             _ => ctx.send(from, ToMirror::Nodes { root, nodes: Vec::new() }),
         }

@@ -476,3 +476,48 @@ fn a_secondary_serves_when_it_is_empty_or_damaged_or_far_behind() {
     world.run(ms(1500));
     assert_eq!(world.cat(server, "file 9"), b"changed");
 }
+
+/// The state needs several answers, so a copy that began anew at each late one would never end.
+#[test]
+fn a_copy_waits_for_a_slow_source_if_no_other_is_quicker() {
+    for others_answer in [true, false] {
+        let mut world = with_files();
+        world.wipe(MEMBER);
+        world.meddler = Box::new(move |from, to, message| match between_mirrors(message) {
+            Some(ToMirror::Nodes { .. }) if to == MEMBER => {
+                (others_answer || from == ServerId(0)).then_some(ms(5000))
+            }
+            _ => Some(ms(0)),
+        });
+        world.lagging.insert(MEMBER);
+        let epoch_chain = world.directory.epoch_chain(RING).unwrap();
+        world.tell(
+            MEMBER,
+            Event::Behind { epoch_chain, damaged: false, from_anyone: false, is_needed: false },
+        );
+        world.run_busy(ms(120_000));
+        let copied = world.told.iter().find_map(|told| match told {
+            (MEMBER, Event::Copied(copied)) => Some(copied),
+            _ => None,
+        });
+        assert_whole(&world, copied.expect("the copy was given up"));
+    }
+}
+
+#[test]
+fn a_copy_does_not_hold_its_own_slow_disk_against_the_source() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    world.disks[&MEMBER].is_never_quick.store(true, Ordering::Relaxed);
+    world.job_time = ms(2500);
+    world.lagging.insert(MEMBER);
+    let epoch_chain = world.directory.epoch_chain(RING).unwrap();
+    world.tell(MEMBER, Event::Behind { epoch_chain, damaged: false, from_anyone: false, is_needed: false });
+    world.run_busy(ms(90_000));
+    assert!(
+        world.told.iter().any(|told| matches!(told, (MEMBER, Event::Copied(_)))),
+        "the copy was given up"
+    );
+    let is_pin = |(from, _, sent): &(_, _, &ToMirror)| *from == MEMBER && matches!(sent, ToMirror::Pin(_));
+    assert_eq!(world.traffic().filter(is_pin).count(), 3, "each other member is asked for one offer");
+}

@@ -1,6 +1,6 @@
 //! Rule R7: a member catches up by replaying blocks from the others' disks, and copies a state at most once.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -344,4 +344,50 @@ fn a_replay_passes_over_a_peer_that_withholds_ranges_and_outlasts_a_cut() {
     });
     save_until_it_votes(&mut sim);
     assert_eq!(count(&sim, RareEvent::CaughtUpByCopy), 0);
+}
+
+/// The first peer denies every range at once. The others read one range after another, and take 3 s for each.
+#[test]
+fn a_replay_goes_on_from_slow_peers_though_another_lacks_the_blocks() {
+    let mut sim = keeping_blocks_for(1, secs(3600));
+    sim.kill(AWAY);
+    save_for(&mut sim, &[100], secs(90));
+    let caught = Rc::new(RefCell::new(Vec::new()));
+    let forged = Rc::new(Cell::new(false));
+    let (queue, passes) = (Rc::clone(&caught), Rc::clone(&forged));
+    sim.lose(move |from, _, message| {
+        let is_caught = matches!(between_members(message), Some(ToMember::Range { .. })) && !passes.get();
+        queue.borrow_mut().extend(is_caught.then(|| (from, message.clone())));
+        is_caught
+    });
+    sim.start(AWAY);
+    let began = sim.now();
+    let mut busy_until = [began; 3];
+    let mut waiting = Vec::new();
+    while !sim.has_voted_since(AWAY, began) && count(&sim, RareEvent::CopiedState) == 0 {
+        assert!(sim.now() < began + secs(900), "the replay does not end");
+        sim.run_for(Duration::from_millis(50));
+        for (from, mut message) in caught.take() {
+            let Node::Server(from) = from else { continue };
+            let due = &mut busy_until[from.0 as usize];
+            *due = sim.now().max(*due);
+            if from != ServerId(0) {
+                *due += secs(3);
+            } else if let Message::Consensus(ToConsensus::Member {
+                message: ToMember::Range { full_blocks, certificate, .. },
+                ..
+            }) = &mut message
+            {
+                (*full_blocks, *certificate) = (Vec::new(), None);
+            }
+            waiting.push((*due, from, message));
+        }
+        let now = sim.now();
+        forged.set(true);
+        for (_, from, message) in waiting.extract_if(.., |(due, ..)| *due <= now) {
+            sim.forge(from, Node::Server(AWAY), message);
+        }
+        forged.set(false);
+    }
+    assert_eq!(count(&sim, RareEvent::CopiedState), 0, "the replay was given up");
 }
