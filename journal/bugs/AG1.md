@@ -26,3 +26,6 @@ None. No certified block has had this case, so it needs no level. A member of 0.
 
 `a_decision_about_a_ring_whose_split_a_recovery_has_dropped_is_abandoned` in `execution/tests/execution/balance_model.rs`. The planted bug is `decision-outlives-its-ring`.
 Once, every step of that file's other tests was run on the old and the new planner, under rulesets 2 and 3. The decisions and the balancer's stored bytes were the same.
+
+Clippy now refuses indexing, slicing, `unwrap`, `expect` and `panic` in `execution`, with three stated exceptions that no request can reach. Its lint passes a map behind a reference, as this one was, so `execution_indexes_no_map` in `xtask` looks for `[&`.
+Arithmetic can still overflow, one `assert` remains, and the state's code in `proof` is not covered.

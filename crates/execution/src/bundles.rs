@@ -15,7 +15,7 @@ use keel_proof::{
     Version,
 };
 
-use crate::execution::{Execution, Step, Stop, require};
+use crate::execution::{Execution, Step, Stop, first_bytes, require};
 use crate::files::is_live;
 
 /// A bundle that has been idle for this long gives its room to its author's next. A killed command may have left it.
@@ -43,6 +43,7 @@ impl Execution {
         let mut ending = Vec::from_iter(open.is_none().then(|| surplus_of(&others)).flatten());
         let mut bundle = open.unwrap_or_else(|| self.new_publication(id, request.author, folder));
         require(bundle.folder == folder, Refusal::Invalid)?;
+        let name = key.path.get(folder.len()..).ok_or(Refusal::Invalid)?;
 
         staged.request = holding_shared_bytes(overlap);
         let before = self.ledger(project)?;
@@ -63,7 +64,7 @@ impl Execution {
 
         self.end_publications(project, &mut ledger, |it| ending.contains(&it.id))?;
         others.retain(|it| !ending.contains(&it.id));
-        self.state.stage(project, &bundle, &key.path[folder.len()..], &staged)?;
+        self.state.stage(project, &bundle, name, &staged)?;
         others.push(bundle);
         self.keep_publications(project, ledger, &others)?;
         Ok(Outcome::Saved(staged.number))
@@ -135,12 +136,13 @@ fn surplus_of(open: &[Publication]) -> Option<RequestId> {
 /// A version gets its request when it is published. Until then that field holds what it shares with the latest (rule W20).
 fn holding_shared_bytes(overlap: Option<Overlap>) -> RequestId {
     let mut hash = Hash::default();
-    hash.0[..size_of::<u64>()].copy_from_slice(&overlap.map_or(0, |it| it.bytes).to_le_bytes());
+    let bytes = overlap.map_or(0, |it| it.bytes).to_le_bytes();
+    hash.0.iter_mut().zip(bytes).for_each(|(place, byte)| *place = byte);
     RequestId(hash)
 }
 
 /// Undoes [`holding_shared_bytes`].
 pub(crate) fn overlap_of(latest: Option<&Version>, staged: &Version) -> Option<Overlap> {
-    let bytes = u64::from_le_bytes(std::array::from_fn(|index| staged.request.0.0[index]));
+    let bytes = u64::from_le_bytes(first_bytes(staged.request.0));
     Some(Overlap { of: latest?.number, with: staged.number, bytes }).filter(|_| bytes > 0)
 }

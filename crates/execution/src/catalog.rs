@@ -361,7 +361,7 @@ impl Execution {
     /// The directory that the catalog's state gives. This server's own directory may be ahead of that, or behind it.
     pub(crate) fn published_directory(&self) -> Step<Directory> {
         let mut directory =
-            Directory::new((*self.rules.directory.founding).clone()).expect("the founding was checked");
+            Directory::new((*self.rules.directory.founding).clone()).map_err(|_| Refusal::Invalid)?;
         self.published_layout()?.for_each(|record| directory.amend(record));
         Ok(directory)
     }

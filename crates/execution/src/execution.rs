@@ -488,3 +488,8 @@ impl Execution {
         })
     }
 }
+
+pub(crate) fn first_bytes(hash: keel_proof::Hash) -> [u8; 8] {
+    let [a, b, c, d, e, f, g, h, ..] = hash.0;
+    [a, b, c, d, e, f, g, h]
+}

@@ -24,10 +24,12 @@ impl Execution {
         let mut gaps: Gaps = self.state.note(Note::Gaps)?.unwrap_or_default();
         gaps.push((self.steady_time(), step.as_micros() as u64));
         if gaps.len() > MOST_GAPS
-            && let Some(shortest) = (0..MOST_GAPS).min_by_key(|at| gaps[*at].1)
+            && let Some((shortest, _)) = gaps.iter().take(MOST_GAPS).enumerate().min_by_key(|(_, gap)| gap.1)
         {
             let (_, length) = gaps.remove(shortest);
-            gaps[shortest].1 += length;
+            if let Some((_, next_length)) = gaps.get_mut(shortest) {
+                *next_length += length;
+            }
         }
         self.state.set_note(Note::Gaps, &gaps)
     }

@@ -149,6 +149,7 @@ impl Execution {
         Ok(catalog)
     }
 
+    #[expect(clippy::expect_used, reason = "no request can change the founding, which was checked")]
     pub(crate) fn catalog_as_founded(&self) -> Committee {
         let plan = self.rules.directory.founding.rings.iter().find(|plan| plan.ring == RingId::CATALOG);
         plan.expect("a directory has a catalog").committee(self.rules.committee.cluster)

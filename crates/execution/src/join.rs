@@ -72,8 +72,8 @@ impl Execution {
         // is nearest the home site. A joiner would be a bad choice. It is the last to learn that the epoch has
         // begun, and would be deposed before its first block.
         let first_to_stay = next.members.iter().find(|member| current.member(member.server).is_ok());
-        let leader =
-            next.member(current.leader(self.view).server).ok().or(first_to_stay).unwrap_or(&next.members[0]);
+        let staying_leader = next.member(current.leader(self.view).server).ok();
+        let leader = staying_leader.or(first_to_stay).or(next.members.first()).ok_or(Refusal::Invalid)?;
         let mut views = (0..next.members.len() as u64).map(|ahead| View(self.view.0.saturating_add(ahead)));
         next.first_view = views.find(|view| next.leader(*view) == leader).unwrap_or(self.view);
         self.hand_over(vec![next], proven_order)

@@ -99,7 +99,7 @@ impl Execution {
 
     fn search_path<'a>(&mut self, search: &mut Search<'a>, path: &'a str, kind: LeaseKind) -> Step {
         let top = self.follows(Ruleset::V4).then_some("");
-        for folder in path.rmatch_indices('/').map(|(slash, _)| &path[..=slash]).chain(top) {
+        for folder in path.rmatch_indices('/').filter_map(|(slash, _)| path.get(..=slash)).chain(top) {
             if !search.folders.insert(folder) {
                 break;
             }

@@ -10,6 +10,19 @@
 //! Start at [`Rules`]. `execution` runs one batch, and passes each kind of operation to its own module.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
+// A panic would repeat on every leader, and stop its server's other rings. Clippy misses the indexing of a map behind a
+// reference, so a test of `xtask` looks for that.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::indexing_slicing,
+        clippy::string_slice,
+        clippy::unwrap_used,
+        clippy::expect_used,
+        clippy::panic,
+        clippy::unreachable
+    )
+)]
 
 mod admit;
 mod appoint;
@@ -135,6 +148,7 @@ pub struct Rules {
 
 impl Rules {
     /// The header and state at height 0. That header is never certified.
+    #[expect(clippy::expect_used, reason = "it reads no request and no disk")]
     pub fn genesis(&self, nodes: Arc<dyn NodeSource>) -> Executed {
         let Committee { cluster, ring, .. } = *self.committee;
         let mut state = State::empty(nodes);
@@ -165,6 +179,7 @@ impl Rules {
     ///
     /// # Panics
     /// If `parent` is neither an ordinary header of this epoch, nor the header that the epoch builds on.
+    #[expect(clippy::panic, reason = "the caller chooses the parent, and no request can")]
     pub fn draft(&self, parent: &Header, state: &State, view: View, time: Time) -> Draft {
         Draft::new(
             view,

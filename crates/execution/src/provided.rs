@@ -9,7 +9,7 @@ use keel_proof::map::MissingNode;
 use keel_proof::provided::{Clash, Guard, Names, Provided, Stamp, folder_names};
 use keel_proof::{Hash, Key, Move, Op, ProjectId, Refusal, Request, RequestId, Right, Ruleset};
 
-use crate::execution::{Execution, Step, require};
+use crate::execution::{Execution, Step, first_bytes, require};
 use crate::files::{holds, is_live};
 
 /// What one ring can tell of a path's names.
@@ -148,7 +148,7 @@ impl Execution {
         }
         let live = neighbour.filter(|(_, version)| version.content.is_some()).map(|(path, _)| path);
         for name in folder_names(path) {
-            let folder = &path[..=name.len()];
+            let Some(folder) = path.get(..=name.len()) else { continue };
             // If a folder exists, so do all above it.
             if live.as_ref().is_some_and(|live| live.starts_with(folder.as_bytes())) {
                 break;
@@ -177,6 +177,6 @@ impl Execution {
         let committee = &self.rules.committee;
         let hash =
             Hash::of("keel/stamp/1", &(&committee.range, committee.era, self.state.last_clearing(project)?));
-        Ok(Stamp(u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))))
+        Ok(Stamp(u64::from_le_bytes(first_bytes(hash))))
     }
 }

@@ -82,7 +82,8 @@ impl Execution {
         let ledger = self.count_staged(&mut publication, key, &staged)?;
         self.require_room(project, &self.ledger(project)?, &ledger)?;
 
-        self.state.stage(project, &publication, &key.path[publication.folder.len()..], &staged)?;
+        let name = key.path.get(publication.folder.len()..).ok_or(Refusal::Invalid)?;
+        self.state.stage(project, &publication, name, &staged)?;
         self.ledgers.insert(project, ledger);
         open.push(publication);
         Ok(self.state.set_publications(project, &open)?)

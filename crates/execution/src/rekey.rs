@@ -52,12 +52,12 @@ impl Execution {
     pub(crate) fn rekey(&mut self, request: &Request, epoch: Epoch, offer: &OfferedKey) -> Step {
         let current = &*self.rules.committee;
         require(epoch == current.epoch, Refusal::Outdated)?;
-        let seat = current.members.iter().position(|member| member.identity == request.author);
-        let seat = seat.ok_or(Refusal::Denied)?;
         let mut next = current.successor(self.view);
-        next.members[seat].voting = self.possessed_key(request, offer)?;
+        let seat = next.members.iter_mut().find(|member| member.identity == request.author);
+        let seat = seat.ok_or(Refusal::Denied)?;
+        seat.voting = self.possessed_key(request, offer)?;
+        let note = Note::Rekeys(seat.server);
         require(next.members != current.members && next.check_shape().is_ok(), Refusal::Invalid)?;
-        let note = Note::Rekeys(current.members[seat].server);
         let backoff = Backoff::after(self.state.note(note)?, self.steady_time()).ok_or(Refusal::Outdated)?;
         self.state.set_note(note, &backoff)?;
         self.successors.push(next);

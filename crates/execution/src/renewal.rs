@@ -33,8 +33,10 @@ impl Execution {
             let named: Vec<PublicKey> = self.state.note(Note::NextKeys(old.server))?.unwrap_or_default();
             let mut later = named.into_iter().skip_while(|key| *key != old.voting);
             // Skip a key that is taken, since two liars may have named the same one.
-            if let Some(key) = later.find(|key| next.members.iter().all(|member| member.voting != *key)) {
-                next.members[seat].voting = key;
+            if let Some(key) = later.find(|key| next.members.iter().all(|member| member.voting != *key))
+                && let Some(member) = next.members.get_mut(seat)
+            {
+                member.voting = key;
             }
         }
         Ok(())

@@ -182,14 +182,15 @@ fn middle_of(mut samples: Vec<Key>, whole: &BTreeSet<ProjectId>) -> Option<Key> 
     samples.sort();
     let count = samples.len();
     let smaller_half = |at: usize| at.min(count - at);
-    let keeps_projects = |at: usize| samples[at - 1].project != samples[at].project;
-    let cuts = (1..count)
-        .filter(|at| samples[at - 1] != samples[*at] && smaller_half(*at) * LEAST_SHARE_ONE_IN >= count)
-        .filter(|at| keeps_projects(*at) || !whole.contains(&samples[*at].project));
-    let at =
-        cuts.max_by_key(|at| (keeps_projects(*at) && smaller_half(*at) * 3 >= count, smaller_half(*at)))?;
-    let (below, above) = (&samples[at - 1], &samples[at]);
-    if keeps_projects(at) {
+    let cuts = (1..count).zip(samples.iter().zip(samples.iter().skip(1)));
+    let cuts =
+        cuts.filter(|(at, (below, above))| below != above && smaller_half(*at) * LEAST_SHARE_ONE_IN >= count);
+    let cuts =
+        cuts.filter(|(_, (below, above))| below.project != above.project || !whole.contains(&above.project));
+    let (_, (below, above)) = cuts.max_by_key(|(at, (below, above))| {
+        (below.project != above.project && smaller_half(*at) * 3 >= count, smaller_half(*at))
+    })?;
+    if below.project != above.project {
         return Some(Key::new(above.project, ""));
     }
     Some(Key::new(above.project, roundest(below.path.chars().next()?, above.path.chars().next()?)))

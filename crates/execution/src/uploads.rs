@@ -8,7 +8,7 @@ use keel_proof::content::Content;
 use keel_proof::upload::{MOST_PARTS, Upload, UploadId};
 use keel_proof::{Key, Ledger, Metadata, Refusal, Request, RequestId, Right, Version, VersionNumber};
 
-use crate::execution::{Execution, Step, require};
+use crate::execution::{Execution, Step, first_bytes, require};
 
 impl Execution {
     pub(crate) fn begin_upload(
@@ -17,8 +17,7 @@ impl Execution {
         request: &Request,
         metadata: &Metadata,
     ) -> Step<UploadId> {
-        let start = id.0.0.first_chunk().expect("a hash has eight bytes");
-        let id = UploadId { begun: self.time, request: u64::from_be_bytes(*start) };
+        let id = UploadId { begun: self.time, request: u64::from_be_bytes(first_bytes(id.0)) };
         require(self.state.upload(&request.key, id)?.is_none(), Refusal::Invalid)?;
         let before = self.ledger(request.key.project)?;
         let mut ledger = before;

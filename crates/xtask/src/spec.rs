@@ -78,6 +78,29 @@ mod tests {
         assert_eq!(Vec::from_iter(rules.symmetric_difference(&cited)), Vec::<&String>::new());
     }
 
+    /// The lines under this path that index something by a reference, as in `rings[&ring]`.
+    fn lookups_by_key(path: &Path) -> Vec<String> {
+        if path.is_dir() {
+            let entries = fs::read_dir(path).unwrap();
+            return entries.flat_map(|entry| lookups_by_key(&entry.unwrap().path())).collect();
+        }
+        let text = fs::read_to_string(path).unwrap();
+        let found = text.lines().filter(|line| has_lookup_by_key(line));
+        found.map(|line| format!("{}: {}", path.display(), line.trim())).collect()
+    }
+
+    fn has_lookup_by_key(line: &str) -> bool {
+        let ends_a_value = |last: char| last.is_alphanumeric() || "_)]?".contains(last);
+        line.split("[&").take(line.matches("[&").count()).any(|before| before.ends_with(ends_a_value))
+    }
+
+    /// Clippy's lint passes a map that is behind a reference.
+    #[test]
+    fn execution_indexes_no_map() {
+        assert!(has_lookup_by_key("committees[&ring]") && !has_lookup_by_key("for it in [&a, &b] {"));
+        assert_eq!(lookups_by_key(&crate::command::root().join("crates/execution/src")), [""; 0]);
+    }
+
     #[test]
     fn every_file_that_the_guides_name_exists() {
         for guide in ["protocol", "inside/tour", "inside/server", "inside/leaders", "inside/testing"] {
