@@ -354,10 +354,10 @@ impl Pacemaker {
 
     /// The reason to complain about the leader, if there is one.
     fn reason_to_complain(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<RareEvent> {
-        if self.leader_cheated || ctx.convicted.contains(&self.leader()) {
+        if self.charges.has_cheated || ctx.convicted.contains(&self.leader()) {
             return Some(RareEvent::ComplainedLeaderCheated);
         }
-        if self.leader_resigned {
+        if self.charges.has_resigned {
             return Some(RareEvent::ComplainedLeaderGone);
         }
         let missed_duty = self.missed_duty(ctx, requests);

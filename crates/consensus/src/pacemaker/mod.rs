@@ -65,15 +65,21 @@ pub(crate) struct Pacemaker {
     /// The weight a second that this ring has lately certified.
     rate: Rate,
     view_sync: ViewSync,
-    doubts: Doubts,
+    charges: Charges,
     /// The leaders that were replaced, and should be skipped for a while. The list is our own opinion, and only
     /// affects which view we ask for. So members need not agree on it, and it outlives the epoch.
     deposed: BanList,
     /// The view to ask for at the start of an epoch whose first leader was replaced during the handover.
     carried_view: Option<View>,
-    leader_resigned: bool,
-    /// Whether the present leader has proposed an invalid block.
-    leader_cheated: bool,
+}
+
+/// What is held against the present leader. It all ends with the view, or with the epoch.
+#[derive(Default)]
+struct Charges {
+    doubts: Doubts,
+    has_resigned: bool,
+    /// Whether the leader has proposed an invalid block.
+    has_cheated: bool,
 }
 
 /// The pacemaker's read-only view of the rest of the server, and the place for its output.
@@ -134,11 +140,9 @@ impl Pacemaker {
             clocks: Clocks::new(now),
             rate: Rate::default(),
             view_sync: ViewSync::default(),
-            doubts: Doubts::default(),
+            charges: Charges::default(),
             deposed: BanList::default(),
             carried_view: None,
-            leader_resigned: false,
-            leader_cheated: false,
         }
     }
 
@@ -157,17 +161,17 @@ impl Pacemaker {
         }
         self.set_view(committee.first_view);
         self.committee = committee;
-        self.carried_view = None;
-        self.leader_resigned = false;
         self.view_sync.on_epoch();
-        self.doubts = Doubts::default();
         // The epoch may begin under a leader that was deposed. That leader must not get the backoff that was
         // meant for its successor.
         self.clocks.forget_failures();
     }
 
     fn set_view(&mut self, view: View) {
-        (self.view, self.save_time) = (view, OnceCell::new());
+        self.view = view;
+        self.save_time = OnceCell::new();
+        self.charges = Charges::default();
+        self.carried_view = None;
     }
 
     pub fn on_directory(&mut self) {
@@ -177,7 +181,6 @@ impl Pacemaker {
     /// Sets the view that the vote log held at a restart.
     pub fn on_restored(&mut self, view: View, is_changing_view: bool) {
         self.set_view(view);
-        self.carried_view = None;
         self.is_changing_view = is_changing_view;
     }
 
@@ -191,13 +194,9 @@ impl Pacemaker {
     pub fn on_entered_view(&mut self, ctx: &Ctx, view: View) -> bool {
         let was_deposed = self.judge_outgoing_leader(ctx, view);
         self.set_view(view);
-        self.carried_view = None;
         self.is_changing_view = true;
         // The new leader's link may be narrower, so the guaranteed shares start small.
         self.rate = Rate::default();
-        self.leader_resigned = false;
-        self.leader_cheated = false;
-        self.doubts = Doubts::default();
         self.view_sync.on_entered_view(ctx.now, self.me, view);
         self.clocks.on_entered_view(ctx.now);
         was_deposed
@@ -223,11 +222,11 @@ impl Pacemaker {
     }
 
     pub fn on_invalid_proposal(&mut self) {
-        self.leader_cheated = true;
+        self.charges.has_cheated = true;
     }
 
     pub fn leader_has_cheated(&self) -> bool {
-        self.leader_cheated
+        self.charges.has_cheated
     }
 
     pub fn on_heartbeat(

@@ -112,11 +112,11 @@ impl Pacemaker {
             && !self.leader_fell_silent(ctx.now);
         let is_deposed = !self.takes_in_strays(ctx, next) && !is_going_home && ctx.is_caught_up;
         if is_deposed {
-            let was_absent = self.leader_resigned
+            let was_absent = self.charges.has_resigned
                 || leader == self.me
                 || self.leader_fell_silent(ctx.now)
                 || self.peers.fit_for(ctx.now, leader).is_none();
-            let was_negligent = !was_absent || self.leader_cheated;
+            let was_negligent = !was_absent || self.charges.has_cheated;
             let last_term = self.deposed.latest(leader).map_or(Duration::ZERO, |ban| ban.term);
             let terms = if was_negligent {
                 NEGLIGENT_BAN..=LONGEST_BAN

@@ -34,7 +34,7 @@ impl Doubts {
 impl Pacemaker {
     pub fn on_doubt(&mut self, ctx: &mut Ctx, from: ServerId, view: View) {
         if view > self.view {
-            self.doubts.0.insert(from, (view, ctx.now));
+            self.charges.doubts.0.insert(from, (view, ctx.now));
             self.consider_leaving(ctx);
         }
     }
@@ -70,7 +70,7 @@ impl Pacemaker {
 
     /// Whether we have doubted the leader, and have not heard it since.
     pub(super) fn doubts_now(&self, ctx: &Ctx) -> bool {
-        self.doubts.since(self.silence_began(ctx), self.me) > self.view
+        self.charges.doubts.since(self.silence_began(ctx), self.me) > self.view
     }
 
     fn silence_began(&self, ctx: &Ctx) -> Instant {
@@ -90,7 +90,8 @@ impl Pacemaker {
 
     /// Whether an honest member has lately found the leader silent.
     pub(super) fn leader_fell_silent(&self, now: Instant) -> bool {
-        let doubters = self.committee.servers().filter(|it| self.doubts.since(lately(now), *it) > self.view);
+        let doubters =
+            self.committee.servers().filter(|it| self.charges.doubts.since(lately(now), *it) > self.view);
         doubters.count() > self.committee.faults()
     }
 }

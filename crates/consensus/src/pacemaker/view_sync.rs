@@ -88,7 +88,7 @@ impl Pacemaker {
         // A leader resigns by asking for the very next view. If it asks for a later one, it only wants to return
         // the lead to the home member.
         if from == self.leader() && from != self.me && view == self.view.next() && ctx.may_vote {
-            self.leader_resigned = true;
+            self.charges.has_resigned = true;
             self.complain(ctx, self.next_good_view(ctx));
         }
         self.consider_leaving(ctx);
@@ -112,7 +112,7 @@ impl Pacemaker {
         let entered = |member| self.view_sync.entered(member);
         let doubts_count_from = self.doubts_count_from(ctx);
         let asked = |member| {
-            let doubt = doubts_count_from.map_or(View(0), |from| self.doubts.since(from, member));
+            let doubt = doubts_count_from.map_or(View(0), |from| self.charges.doubts.since(from, member));
             self.view_sync.complaint(ctx.now, member).max(doubt).max(entered(member))
         };
         let leaving = backed_by(self.committee.quorum(), &asked) > self.view;

@@ -128,7 +128,10 @@ impl Replica {
             ToMember::Wanted(requests) => self.on_wanted(ctx, from, requests),
             ToMember::Evidence(evidence) => self.on_evidence(ctx, *evidence)?,
             ToMember::Propose { view, full_block } => {
-                if self.agree(ctx, |pbft, ctx| pbft.on_proposal(ctx, from, view, &full_block.block))? {
+                // A cheat's block is not executed on its word. If it waited, it would pass for one that need not be fetched.
+                if self.agree(ctx, |pbft, ctx| pbft.on_proposal(ctx, from, view, &full_block.block))?
+                    && !self.pacemaker.leader_has_cheated()
+                {
                     self.receive(full_block.block.header.hash(), full_block, Origin::Proposed, from);
                 }
             }

@@ -553,6 +553,48 @@ fn a_leader_that_has_sent_an_invalid_block_gets_no_more_executed() {
     assert_eq!(blamed.count(), 1);
 }
 
+fn hear_an_invalid_block(stage: &mut Stage, parent: &Header) {
+    let header = stage.child(parent, 0);
+    let mut full_block = stage.peers.full_block(&header.hash()).unwrap();
+    Arc::make_mut(&mut full_block.block).header.root = Hash::default();
+    stage.hear(0, ToMember::Propose { view: View(0), full_block });
+    stage.run_for(MOMENT);
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+#[test]
+fn what_is_held_against_a_leader_ends_with_its_epoch() {
+    let (mut stage, tip) = settled();
+    hear_an_invalid_block(&mut stage, &tip);
+    let successors = vec![stage.peers.rules.committee.successor(View(1))];
+    let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..stage.child(&tip, 0) };
+    let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Commit, 0, &last));
+    let epoch_changes = vec![keel_proof::EpochChange::Handover { certificate, successors, order: None }];
+    stage.answer(&[2], keel_wire::consensus::SyncInfo { epoch_changes, ..stage.sync_info() });
+    assert!(stage.noticed(keel_machine::RareEvent::EnteredEpoch));
+    stage.actions.clear();
+    stage.run_for(MOMENT * 2);
+    assert!(!stage.noticed(keel_machine::RareEvent::ComplainedLeaderCheated));
+}
+
+/// Otherwise it would find them missing one by one, each a round trip later, and never catch up with a busy ring.
+#[test]
+fn a_cheats_later_blocks_are_fetched_together_once_they_are_certified() {
+    let (mut stage, mut tip) = settled();
+    hear_an_invalid_block(&mut stage, &tip);
+    stage.blocks_are_withheld = true;
+    tip = stage.child(&tip, 0);
+    for _ in 0..5 {
+        tip = stage.child(&tip, 0);
+        stage.propose(0, &tip);
+    }
+    stage.votes(&[0, 1, 2], Commit, 0, &tip);
+    stage.run_for(Duration::from_millis(700));
+    let is_it =
+        |message: &ToMember| matches!(message, ToMember::Fetch { header, .. } if *header == tip.hash());
+    assert!(stage.said().any(is_it));
+}
+
 /// The leader keeps the ring full with requests of its own, and says that it is busy.
 #[test]
 fn within_a_users_fair_share_being_busy_stops_no_clock() {
