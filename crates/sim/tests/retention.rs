@@ -166,6 +166,41 @@ fn content_that_moves_behind_a_reconciliation_is_spared() {
     }
 }
 
+/// Only four contents may wait to be marked, and each request moves fifty.
+#[test]
+fn a_reconciliation_that_cannot_follow_the_moves_neither_collects_nor_reports_a_loss() {
+    let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
+    (shape.periods.tick, shape.periods.pass_bytes) = (secs(2), 1024);
+    let mut sim = Sim::new(1, shape, Detail::Nothing);
+    let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(vec![NO_HISTORY])));
+    saved(&mut sim, call);
+    let bytes = |file: usize| format!("content {file}").into_bytes();
+    let name = |round: usize, file: usize| format!("{}/{file:03}", 900 - round);
+    let calls = Vec::from_iter((0..300).map(|file| begin_save(&mut sim, &name(0, file), &bytes(file))));
+    calls.into_iter().for_each(|call| saved(&mut sim, call));
+    for round in 0..30 {
+        let moved = |file| Move {
+            from: name(round, file),
+            version: VersionNumber(1),
+            content: keel_proof::content::Content::of_chunk(&bytes(file)),
+            to: name(round + 1, file),
+            replaces: VersionNumber(0),
+            path_tag: None,
+        };
+        let calls = Vec::from_iter((0..300).step_by(50).map(|first| {
+            let moves = Op::Move((first..first + 50).map(moved).collect());
+            sim.ask(1, Ask::Administer(sim.file(&name(round + 1, first)), moves))
+        }));
+        calls.into_iter().for_each(|call| saved(&mut sim, call));
+        sim.run_for(secs(2));
+        let job = sim.operate(async |operator| operator.survey().await);
+        let survey = sim.finish(&job, secs(20)).unwrap();
+        let mut seats = survey.rings.values().flat_map(|ring| ring.seats.values());
+        assert!(seats.all(|seat| seat.inventory.is_none_or(|it| it.lacking == 0)), "a loss is reported");
+    }
+    assert!((0..300).all(|file| holders(&sim, &bytes(file)) == 4));
+}
+
 #[test]
 fn a_pinned_version_that_is_made_current_behind_a_reconciliation_is_spared() {
     let tick = secs(40);

@@ -20,7 +20,7 @@
 //! - A version that exists throughout the pass is marked, since a version only ever moves forward in the order of
 //!   the walk.
 //! - A moved file may land behind the walk, and its old name may lose the content before the walk gets there. So
-//!   content that moves during a walk is marked at the walk's end. A later move can only move content that is safe
+//!   content that moves during a walk is marked as its block arrives. A later move can only move content that is safe
 //!   already. The same goes for a pinned version that a rollback makes current.
 //! - A save that relies on our receipt has a time no later than the end of the receipt's lease. So if the lease
 //!   ended before the header at which the pass began, the save is in that header's state.
@@ -452,9 +452,12 @@ impl Reconciler {
         if pass.found.lacking > 0 {
             self.void_mark(pass.ring, out);
         }
-        if pass.purpose == Purpose::Resume && !pass.is_counting() {
+        if matches!(pass.purpose, Purpose::Resume | Purpose::Incomplete) && !pass.is_counting() {
             if pass.found.lacking > 0 {
                 self.retract(pass.ring, false, out);
+            }
+            if pass.purpose == Purpose::Incomplete {
+                return self.expedite(now, pass.ring);
             }
             return self.schedule(pass.ring, now + SOON);
         }
@@ -572,7 +575,7 @@ impl Reconciler {
         self.spared.remove(&ring);
         self.salt = Hash::of("keel/census/1", &self.salt);
         let needed = Needed::new(self.salt, self.periods.pass_bytes / PASSES);
-        let mut pass = Pass::begin(now, ring, purpose, needed, ctx, scrub)?;
+        let mut pass = Pass::begin(now, ring, purpose, (needed, self.periods.pass_bytes), ctx, scrub)?;
         place.into_iter().for_each(|place| pass.resume_at(place));
         Some(pass)
     }

@@ -36,8 +36,8 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 const STEPS_PER_UPDATE: usize = 32;
 const MOST_EARNED: usize = 256 * STEPS;
 
-/// If more moved contents than this wait to be marked, the pass skips its sweep and is tried again.
-const MOST_MOVED: usize = 256 * 1024;
+/// About the memory of a content that waits to be marked.
+const BYTES_PER_WALK: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
@@ -46,6 +46,8 @@ pub enum Purpose {
     Collect,
     /// The rest of a walk that was cut short. It can find content missing, but neither vouch nor collect.
     Resume,
+    /// A check that has failed to come across some version. It can do no more than a resumed one.
+    Incomplete,
 }
 
 pub struct Pass {
@@ -71,8 +73,8 @@ pub struct Pass {
     pub earned: usize,
     /// The position in the first of `walks`. `None` once all the versions of that range have been walked.
     bookmark: Option<Bookmark>,
-    /// The content that has moved since the present walk began.
-    moved: BTreeSet<(ProjectId, Content)>,
+    /// The most contents that may wait to be marked.
+    most_waiting: usize,
     /// The last chunk that was listed. `None` once all have been, or there is no memory for more.
     pub listed_to: Option<ChunkId>,
     /// The memory of the listing.
@@ -119,7 +121,7 @@ impl Pass {
         now: Instant,
         ring: RingId,
         purpose: Purpose,
-        needed: Needed,
+        (needed, memory_bytes): (Needed, usize),
         ctx: &Ctx,
         scrub: &Scrub,
     ) -> Option<Self> {
@@ -153,7 +155,7 @@ impl Pass {
             next_tick: Instant::default(),
             earned: 0,
             bookmark: Some(Bookmark::default()),
-            moved: BTreeSet::new(),
+            most_waiting: memory_bytes / BYTES_PER_WALK,
             listed_to: is_due.then_some(start),
             listed_bytes: 0,
             read: None,
@@ -211,7 +213,8 @@ impl Pass {
 
     /// How far the check of the ring's versions has come, if it has begun and not ended.
     pub fn place(&self) -> Option<&Bookmark> {
-        let is_checking = self.purpose != Purpose::Collect && self.is_counting();
+        let is_checking =
+            matches!(self.purpose, Purpose::CheckAndCollect | Purpose::Resume) && self.is_counting();
         self.bookmark.as_ref().filter(|place| is_checking && **place != Bookmark::default())
     }
 
@@ -248,28 +251,35 @@ impl Pass {
         }
     }
 
-    /// Rule U4: notes the content that a request may have put behind the walk.
+    /// Rule U4: marks the content that a request may have put behind the walk.
     fn note_moves<T: IntoIterator<Item = Content>>(
         &mut self,
         snapshot: &Snapshot,
         request: &Request,
         contents: impl FnOnce() -> Result<T, MissingNode>,
     ) {
-        let is_walking =
-            self.bookmark.is_some() && self.walks.front().is_some_and(|(ring, _)| *ring == snapshot.ring());
+        let is_walking = self.listed_to.is_none()
+            && self.bookmark.is_some()
+            && self.walks.front().is_some_and(|(ring, _)| *ring == snapshot.ring());
         // Skip a move only if it is known to have failed, since it may then name content that does not exist. If
         // its outcome has been dropped already, it may have succeeded.
         let outcome = snapshot.state.outcome(&request.request_key());
         if !is_walking || matches!(outcome, Ok(Some(outcome)) if !outcome.is_applied()) {
             return;
         }
-        if self.moved.len() < MOST_MOVED
-            && let Ok(contents) = contents()
-        {
-            self.moved.extend(contents.into_iter().map(|content| (request.key.project, content)));
-        } else {
-            self.found.lacking += 1;
-            self.in_doubt = true;
+        let contents = contents().ok().filter(|_| self.refill.waiting() < self.most_waiting);
+        let Some(contents) = contents else { return self.on_overlooked() };
+        for content in contents {
+            self.earned = (self.earned + STEPS_PER_UPDATE).min(MOST_EARNED);
+            self.refill.add([(request.key.project, content)]);
+        }
+    }
+
+    /// The pass may never come across some version, so it can neither collect, nor say how much is missing.
+    fn on_overlooked(&mut self) {
+        self.in_doubt = true;
+        if self.purpose == Purpose::CheckAndCollect && self.is_counting() {
+            self.purpose = Purpose::Incomplete;
         }
     }
 
@@ -363,9 +373,6 @@ impl Pass {
         let Some(epoch_chain) = ctx.seats.get(ring).map(|snapshot| snapshot.epoch_chain.clone()) else {
             return self.in_doubt = true;
         };
-        if self.bookmark.is_none() {
-            self.refill.add(std::mem::take(&mut self.moved));
-        }
         self.refill.poll(now, &epoch_chain, ctx, out);
         self.mark(now, out);
         if self.bookmark.is_none() && self.refill.is_idle() {
@@ -378,8 +385,7 @@ impl Pass {
 
     fn on_piece(&mut self, piece: Option<(Contents, Option<Bookmark>)>) {
         let Some((from, (contents, next))) = self.bookmark.take().zip(piece) else {
-            self.found.lacking += u64::from(self.is_counting());
-            return self.in_doubt = true;
+            return self.on_overlooked();
         };
         self.bookmark = next;
         if self.is_counting() {

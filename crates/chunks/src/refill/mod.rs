@@ -115,6 +115,11 @@ impl Refill {
         }
     }
 
+    /// How many contents wait to be walked.
+    pub fn waiting(&self) -> usize {
+        self.walks.len()
+    }
+
     pub fn has_room(&self) -> bool {
         self.walks.len() < QUEUED
     }
