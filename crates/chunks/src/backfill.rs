@@ -13,7 +13,7 @@ use std::time::Duration;
 use keel_machine::{Action, Instant, Lease, Owner, Save, Snapshot};
 use keel_proof::bundle::bundle_id;
 use keel_proof::content::{ChunkId, Content, Visited};
-use keel_proof::{Block, Key, Op, Outcome, Request, RequestId, RingId, Time, VersionNumber};
+use keel_proof::{Block, Hash, Key, Op, Outcome, Request, RequestId, RingId, Time, VersionNumber};
 
 use crate::ctx::Ctx;
 use crate::gather::{Budget, Failure, Gap, Gathering, Options, Progress};
@@ -74,6 +74,8 @@ struct Wanted {
     /// Its ring's time when it became final, and ours.
     time: Time,
     since: Instant,
+    /// The [digest](keel_proof::state::State::erasures_digest) of its project's erasures, from before its block.
+    erasures: Option<Hash>,
 }
 
 impl Wanted {
@@ -85,6 +87,10 @@ impl Wanted {
         let seats = ctx.seats.rings().filter_map(|ring| ctx.seats.get(ring));
         seats
             .filter(|it| it.certificate.header.range.contains(key))
+            // What follows is a guess, which can take a renamed file for an erased one.
+            .filter(|it| {
+                self.erasures.is_none_or(|before| it.state.erasures_digest(key.project) != Ok(before))
+            })
             .any(|it| save.may_be_erased_in(&it.state, &it.certificate.header.range))
             && !ctx.local_chunks.disk.keeps(&ChunkId { project: key.project, hash: content.root })
     }
@@ -92,7 +98,14 @@ impl Wanted {
 
 impl Backfill {
     /// Queues the large content that these final blocks saved. Returns false if there was no room for all of it.
-    pub fn queue(&mut self, now: Instant, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> bool {
+    /// `before` is the ring's last state without them.
+    pub fn queue(
+        &mut self,
+        now: Instant,
+        before: Option<&Snapshot>,
+        snapshot: &Snapshot,
+        blocks: &[Arc<Block>],
+    ) -> bool {
         let ring = snapshot.ring();
         let time = snapshot.certificate.header.time;
         let mut has_room = true;
@@ -115,6 +128,8 @@ impl Backfill {
                 let saver = Owner::new(&request.author, keel_wire::chunks::file_tag(&key.path));
                 let publication = publication_of(request);
                 let visibility = if publication.is_some() { Visibility::Staged } else { Visibility::Visible };
+                let before = before.filter(|it| it.certificate.header.height < block.header.height);
+                let erasures = before.and_then(|it| it.state.erasures_digest(key.project).ok());
                 let wanted = Wanted {
                     ring,
                     key: key.clone(),
@@ -125,6 +140,7 @@ impl Backfill {
                     saved,
                     time,
                     since: now,
+                    erasures,
                 };
                 if let Some(publication) = publication {
                     self.note_staged(publication, wanted.clone());
@@ -257,7 +273,7 @@ mod tests {
     use keel_proof::content::Chunk;
     use keel_proof::map::{MemoryNodes, NodeSource};
     use keel_proof::{Administrators, Founding, RingPlan, Role, Server, Site};
-    use keel_proof::{Blob, Directory, Hash, Member, ProjectId, SecretKey, ServerId, SiteId, encode};
+    use keel_proof::{Blob, Directory, Member, ProjectId, SecretKey, ServerId, SiteId, encode};
 
     use super::*;
 
@@ -358,6 +374,7 @@ mod tests {
             saved: Time(0),
             time: Time(0),
             since: Instant::default(),
+            erasures: None,
         };
         backfill.queued.extend(vec![wanted; 2 * AT_ONCE]);
         while let Some(now) = backfill.deadline() {

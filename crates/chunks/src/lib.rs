@@ -122,7 +122,7 @@ impl ChunkServer {
         match event {
             Event::Certified { snapshot, blocks } => {
                 let ring = snapshot.ring();
-                let queued = self.backfill.queue(now, &snapshot, &blocks);
+                let queued = self.backfill.queue(now, self.ctx.seats.get(ring), &snapshot, &blocks);
                 self.reconciler.take_in(&snapshot, &blocks);
                 let range = &snapshot.epoch_chain.committee().range;
                 if self.ctx.seats.get(ring).is_some_and(|last| last.epoch_chain.committee().range != *range) {

@@ -48,6 +48,11 @@ impl<F: Fetch> Reader<F> {
         Ok(Cursor::new(found.and_then(Item::link)))
     }
 
+    /// The hash of a section's root, if the section exists.
+    pub(crate) fn hash_of_section(&mut self, name: &[u8]) -> Result<Option<crate::Hash>, MissingNode> {
+        Ok(self.section(name)?.root.map(|root| root.hash))
+    }
+
     /// The first section whose name is not less than `from`.
     pub(crate) fn section_from(&mut self, from: &[u8]) -> Result<Option<(Vec<u8>, Cursor)>, MissingNode> {
         let found = self.sections.seek(&mut self.fetch, from)?;

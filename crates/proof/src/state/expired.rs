@@ -56,6 +56,13 @@ impl State {
         Ok(self.latest(key)?.is_none() || self.change().erasures(key)?.has(number.count()))
     }
 
+    /// A value that changes with each erasure in the project, and with the project's own.
+    pub fn erasures_digest(&self, project: crate::ProjectId) -> Result<crate::Hash, MissingNode> {
+        let is_removed = self.change().note(Note::Owners(project))? == Some(0_u64);
+        let erasures = self.0.reader().hash_of_section(&section(project, Part::Erasures))?;
+        Ok(crate::Hash::of("keel/erasures/1", &(is_removed, erasures)))
+    }
+
     /// Whether what was saved at this time is gone from its file, and may have been erased: there, under a name to which it was
     /// moved, or with its project. A staged change and a part of an upload have no number.
     ///

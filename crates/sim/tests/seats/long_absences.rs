@@ -391,3 +391,37 @@ fn a_replay_goes_on_from_slow_peers_though_another_lacks_the_blocks() {
     }
     assert_eq!(count(&sim, RareEvent::CopiedState), 0, "the replay was given up");
 }
+
+/// No upload reaches the member, so it fetches each file only once that has been renamed.
+#[test]
+fn an_old_erasure_does_not_make_a_member_take_renamed_files_for_erased() {
+    let mut sim = keeping_blocks_for(1, secs(3600));
+    let administer = |sim: &mut Sim, name: &str, op| {
+        assert!(sim.call(0, Ask::Administer(sim.file(name), op)).outcome().unwrap().is_applied());
+    };
+    [b"a", b"b"].into_iter().for_each(|bytes| save_as(&mut sim, "oops", bytes));
+    administer(&mut sim, "oops", Op::Erase(VersionNumber(1)));
+    drop_history(&mut sim);
+    sim.run_for(secs(15));
+    sim.lose(|from, to, message| {
+        to == Node::Server(AWAY)
+            && matches!(message, Message::Chunks(_))
+            && (matches!(from, Node::User(_)) || is_content(message))
+    });
+    let bytes = vec![9; LARGE];
+    let (project, content) = (sim.projects[0], split(bytes.clone().into()).0);
+    save_as(&mut sim, "draft", &bytes);
+    let moved = Move {
+        from: "draft".into(),
+        version: VersionNumber(1),
+        content,
+        to: "final".into(),
+        replaces: VersionNumber(0),
+        path_tag: None,
+    };
+    administer(&mut sim, "final", Op::Move(vec![moved]));
+    sim.run_for(Duration::from_millis(200));
+    assert!(!sim.holds(AWAY, project, content.root));
+    sim.reconnect();
+    assert!(sim.run_until(secs(4), |sim| sim.holds(AWAY, project, content.root)), "it waits for a full pass");
+}
