@@ -76,6 +76,7 @@ pub use listing::Listing;
 pub use losses::{Loss, Report};
 pub use pages::{Pages, Scan, Window};
 pub use private::RecoveryKey;
+pub use project::shared_names::SharedName;
 pub use project::sharing::Grant;
 pub use project::unlocked::FolderLease;
 pub use project::uploads::UnfinishedUpload;

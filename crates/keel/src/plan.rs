@@ -19,7 +19,9 @@ mod noted;
 mod removing;
 mod report;
 mod restoring;
+mod rights;
 
+use keel_client::Recency;
 use keel_proof::Hash;
 
 use crate::{Error, Project, Result, Shown};
@@ -31,12 +33,14 @@ use removing::Removing;
 pub use report::{Action, Done, Failure, Report, Step};
 use restoring::Restoring;
 pub use restoring::{Newer, Restore};
+use rights::{Names, Rights};
 
 /// A change that has been worked out, and not yet made.
 #[must_use = "nothing changes without `run`"]
 pub struct Plan {
     project: Project,
     work: Work,
+    rights: Rights,
 }
 
 enum Work {
@@ -63,25 +67,41 @@ impl Project {
         };
         let moving = Moving::plan(project.clone(), source, destination, to, existing);
         let moving = self.keel.remembering(Box::pin(moving)).await?;
-        Ok(Plan { project, work: Work::Move(Box::new(moving)) })
+        Plan::of(project, Work::Move(Box::new(moving))).await
     }
 
     /// Plans to delete these files or folders, or to erase one version of each.
     pub async fn plan_removal(&self, paths: &[&str], removal: Removal) -> Result<Plan> {
         let project = self.to_change(paths.first().unwrap_or(&""))?;
         let removing = Box::pin(Removing::plan(&project, paths, removal)).await?;
-        Ok(Plan { project, work: Work::Remove(removing) })
+        Plan::of(project, Work::Remove(removing)).await
     }
 
     /// Plans to save old versions again, as the newest.
     pub async fn plan_restore(&self, path: &str, restore: Restore) -> Result<Plan> {
         let project = self.to_change(path)?;
         let restoring = self.keel.remembering(Box::pin(Restoring::plan(&project, path, restore))).await?;
-        Ok(Plan { project, work: Work::Restore(restoring) })
+        Plan::of(project, Work::Restore(restoring)).await
+    }
+}
+
+impl Work {
+    fn names(&self) -> Names<'_> {
+        match self {
+            Self::Move(moving) => moving.names(),
+            Self::Remove(removing) => removing.names(),
+            Self::Restore(_) => Names::default(),
+        }
     }
 }
 
 impl Plan {
+    async fn of(project: Project, work: Work) -> Result<Self> {
+        let rights = Box::pin(Rights::of(&project, work.names(), Recency::NEVER_BACKWARD));
+        let rights = project.keel.remembering(rights).await?;
+        Ok(Self { project, work, rights })
+    }
+
     /// All that it would do.
     pub fn steps(&self) -> Vec<Step> {
         match &self.work {
@@ -91,7 +111,7 @@ impl Plan {
         }
     }
 
-    /// Two plans for one change have the same digest only if they saw the same versions. So a program that cannot hold a
+    /// Two plans for one change have the same digest only if they saw the same versions and rights. So a program that cannot hold a
     /// plan while it asks can plan again, and run that only if it is what the user was shown.
     pub fn digest(&self) -> Hash {
         let seen = match &self.work {
@@ -99,7 +119,7 @@ impl Plan {
             Work::Remove(removing) => removing.seen(),
             Work::Restore(restoring) => restoring.seen(),
         };
-        Hash::of("keel/plan/1", &seen)
+        Hash::of("keel/plan/1", &(seen, self.rights.seen()))
     }
 
     /// For a move by a user who has only looked at the source. It fails if a file [was saved](Error::changed) after she
@@ -120,11 +140,13 @@ impl Plan {
 
     /// What the user should be told or asked first.
     pub async fn needs(&self) -> Result<Vec<Need>> {
-        match &self.work {
-            Work::Move(moving) => moving.needs().await,
-            Work::Remove(removing) => removing.needs(&self.project).await,
-            Work::Restore(restoring) => restoring.needs(&self.project).await,
-        }
+        let mut needs = match &self.work {
+            Work::Move(moving) => moving.needs().await?,
+            Work::Remove(removing) => removing.needs(&self.project).await?,
+            Work::Restore(restoring) => restoring.needs(&self.project).await?,
+        };
+        needs.extend(self.rights.needs());
+        Ok(needs)
     }
 
     /// Changes nothing, and fails where a run now would. Each step that a run would begin is reported as not begun.
@@ -146,8 +168,8 @@ impl Plan {
         let project = &self.project;
         project.keel.recall()?;
         let mut report = match self.work {
-            Work::Move(moving) => Box::pin(moving.run(&count_one)).await?,
-            Work::Remove(removing) => Box::pin(removing.run(project, &count_one)).await,
+            Work::Move(moving) => Box::pin(moving.run(&self.rights, &count_one)).await?,
+            Work::Remove(removing) => Box::pin(removing.run(project, &self.rights, &count_one)).await?,
             Work::Restore(restoring) => Box::pin(restoring.run(project, &count_one)).await?,
         };
         report.unrecorded = project.keel.remember().await.err().map(Error::from);

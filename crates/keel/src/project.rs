@@ -7,6 +7,7 @@ mod following;
 mod looking;
 mod saving;
 mod settings;
+pub(crate) mod shared_names;
 pub(crate) mod sharing;
 mod snapshots;
 pub(crate) mod unlocked;

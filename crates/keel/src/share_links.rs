@@ -123,6 +123,8 @@ impl Project {
             link: Some(Link { bytes_left }),
         };
         let create = async {
+            change.check().map_err(Cause::Invalid)?;
+            Box::pin(self.require_shareable(path, right)).await?;
             match self.keel.user.grant(self.id(), change).await?.saved() {
                 Err(Cause::Refused(Refusal::Outdated)) => Err(Error::invalid("that time has passed")),
                 saved => Ok(saved?),

@@ -237,6 +237,13 @@ impl Remote for Cluster {
         self.exact.is_in_one_ring(&self.top)
     }
 
+    async fn require_unshared(&self, folder: &str) -> Result<()> {
+        self.project.require_unshared(folder).await.map_err(|error| match Error::from(error) {
+            Error::Refused(Errno::ACCESS, why) => Error::Refused(Errno::BUSY, why),
+            error => error,
+        })
+    }
+
     async fn others_lease(&self, path: &str) -> Result<Option<LeaseKind>> {
         Ok(self.exact.others_lease(path, self.holder).await?)
     }

@@ -156,6 +156,9 @@ pub trait Remote: Send + Sync + 'static {
     /// Whether one ring holds all of the mounted folder, as far as any answer has shown.
     fn is_in_one_ring(&self) -> bool;
 
+    /// Fails with `EBUSY` if a guest or a link may read this folder's name, or one in it. A right stays with its name.
+    async fn require_unshared(&self, folder: &str) -> Result<()>;
+
     /// The strongest lease of this path that is not this mount's, and has not lapsed.
     async fn others_lease(&self, path: &str) -> Result<Option<LeaseKind>>;
 

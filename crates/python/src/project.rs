@@ -180,6 +180,10 @@ impl Project {
         self.call(async move |project| project.require_unlocked(&path).await)
     }
 
+    fn require_unshared(&self, folder: String) -> Call {
+        self.call(async move |project| project.require_unshared(&folder).await)
+    }
+
     fn remove_moved(&self, path: String, version: u64) -> Call {
         self.call(async move |project| {
             let saved = project.remove_moved(&path, VersionNumber(version)).await?;

@@ -216,3 +216,18 @@ def test_w28_w29_a_right_allows_the_same_through_every_interface(kind, shape, tm
     project = keel.Keel().project("demo")
     held = {it.path: project.read(it.path) for it in project.walk() if it.kind == "file"}
     assert held == {path: data for path, data in files.items() if data is not None}
+
+
+def test_a_shared_folders_name_is_neither_given_up_nor_taken(fs, name):
+    """PR1."""
+    fs.pipe({f"{name}/all/paper/a": b"a", f"{name}/notes/b": b"b"})
+    run("keel", "link", "create", f"keel://{name}/all/paper/")
+    for folder in ["all", "all/paper"]:
+        with pytest.raises(PermissionError, match="may read /all/paper/"):
+            fs.mv(f"{name}/{folder}", f"{name}/old", recursive=True)
+        with pytest.raises(PermissionError, match="may read /all/paper/"):
+            fs.rm(f"{name}/{folder}", recursive=True)
+    fs.rm(f"{name}/all/paper/a")
+    with pytest.raises(PermissionError, match="may read /all/paper/"):
+        fs.mv(f"{name}/notes", f"{name}/all/paper", recursive=True)
+    assert fs.find(name) == [f"{name}/notes/b"]

@@ -25,14 +25,14 @@ pub struct NewFolder {
 
 #[derive(Deserialize)]
 pub struct Destination {
-    name: String,
-    folder: String,
+    pub name: String,
+    pub folder: String,
 }
 
-/// The digest of the plan that the user agreed to.
+/// The digest of the plan that the user agreed to, if she has been asked.
 #[derive(Deserialize)]
 pub struct Agreed {
-    contents: String,
+    contents: Option<String>,
 }
 
 /// The page of a folder or a file from which a request comes.
@@ -45,6 +45,12 @@ pub struct Page {
 pub struct Planned {
     pub plan: Plan,
     _turn: LongJob,
+}
+
+impl Agreed {
+    pub fn is_to(&self, plan: &Plan) -> bool {
+        self.contents == Some(plan.digest().to_string())
+    }
 }
 
 impl Page {
@@ -124,6 +130,7 @@ pub async fn restore(target: Target, Query(agreed): Query<Agreed>) -> Result<Red
 pub async fn rename(
     target: Target,
     Query(page): Query<Page>,
+    Query(agreed): Query<Agreed>,
     Form(form): Form<Destination>,
 ) -> Result<Response> {
     require_below_the_top(&target)?;
@@ -144,7 +151,11 @@ pub async fn rename(
         {
             return pages::has_changed(&target, error, "moved").await;
         }
-        Planned { plan, _turn }.run(Consent::Withheld, "moved").await?;
+        let needs = plan.needs().await?;
+        if !needs.is_empty() && !agreed.is_to(&plan) {
+            return Ok(pages::before_a_move(&target, &form, page.shown()?, &plan, &needs).into_response());
+        }
+        Planned { plan, _turn }.run(Consent::Given, "moved").await?;
     }
     Ok(Redirect::to(&target.links().page_of(&to)).into_response())
 }
@@ -187,7 +198,7 @@ async fn turn_for(folder: &Target, scan: Scan, advice: &str) -> Result<LongJob> 
 
 impl Planned {
     fn if_agreed(self, agreed: &Agreed, done: &str) -> Result<Self> {
-        if self.plan.digest().to_string() != agreed.contents {
+        if !agreed.is_to(&self.plan) {
             let advice = format!(
                 "the folder has changed since you were asked, so nothing was {done}; look at it, and try again"
             );

@@ -7,7 +7,7 @@ use axum::Form;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Redirect, Response};
-use keel::plan::{Consent, Intent, Restore};
+use keel::plan::{Consent, Intent, Plan, Removal, Restore};
 use keel::raw::{Cause, PrivacyError};
 use keel::{AddedKeys, Condition, ErrorKind, Fingerprint, LinkRight, VersionNumber};
 use keel_proof::{Right, Setting, Time};
@@ -16,6 +16,7 @@ use serde::Deserialize;
 
 use crate::account::{Account, Target};
 use crate::failure::{Failure, Result};
+use crate::folders::Agreed;
 use crate::links::with;
 use crate::pages;
 
@@ -140,10 +141,27 @@ pub async fn end_device(State(account): State<Arc<Account>>, Form(form): Form<En
     Ok(Redirect::to(&format!("{}?ended={key}", account.links().devices())))
 }
 
-pub async fn delete(target: Target, Query(seen): Query<Seen>) -> Result<Redirect> {
-    let deleted = target.project.remove(target.path(), seen.condition()).await;
-    unless_repeated(&target, deleted.map(|saved| saved.version), None).await?;
-    Ok(Redirect::to(&target.links().file(target.path())))
+pub async fn delete(
+    target: Target,
+    Query(seen): Query<Seen>,
+    Query(agreed): Query<Agreed>,
+) -> Result<Response> {
+    let links = target.links();
+    let path = target.path();
+    let plan = target.project.plan_removal(&[path], Removal::Files(seen.condition())).await?;
+    let needs = plan.needs().await?;
+    if !needs.is_empty() && !agreed.is_to(&plan) {
+        let address = links.delete(path, VersionNumber(seen.latest.unwrap_or(0)));
+        return Ok(pages::before_a_delete(&target, &address, &plan, &needs).into_response());
+    }
+    unless_repeated(&target, run_one(plan, Consent::Given).await, None).await?;
+    Ok(Redirect::to(&links.file(path)).into_response())
+}
+
+/// Returns the version that the plan's only step has made.
+async fn run_one(plan: Plan, consent: Consent) -> keel::Result<VersionNumber> {
+    let done = plan.run(consent, || {}).await?.into_result()?;
+    Ok(done.into_iter().find_map(|done| done.saved).expect("the step makes a version").version)
 }
 
 /// Saves an old version again, as the newest.
@@ -152,8 +170,7 @@ pub async fn restore(target: Target, Query(seen): Query<Seen>) -> Result<Redirec
     let restore = Restore::Version { number, replaces: Some(VersionNumber(seen.latest.unwrap_or(0))) };
     let restored = async {
         let plan = target.project.plan_restore(target.path(), restore).await?;
-        let done = plan.run(Consent::Withheld, || {}).await?.into_result()?;
-        Ok(done.into_iter().find_map(|done| done.saved).expect("a restore saves a version").version)
+        run_one(plan, Consent::Withheld).await
     };
     let new = unless_repeated(&target, restored.await, Some(number)).await?;
     Ok(Redirect::to(&with(&target.links().version(target.path(), new), "restored", number)))

@@ -3,6 +3,7 @@
 import json
 import zipfile
 
+from harness import eventually
 from selenium.webdriver import Keys
 from test_mishaps import listed, visit
 
@@ -108,3 +109,46 @@ def test_a_private_project_is_accepted_and_its_members_removed_in_the_browser(cl
     browser.press("Remove them too")
     browser.shows("Owner", "table")
     assert len(cluster.keel("project", "members", "ward", "--json").splitlines()) == 1
+
+
+def test_a_right_never_passes_with_a_name_unasked(cluster, browser, project):
+    """WB9, PR1."""
+
+    def rename(path, name):
+        visit(browser, project, f"/move?path={path}")
+        browser.find("#name").clear()
+        browser.find("#name").send_keys(name, Keys.ENTER)
+
+    def links():
+        return len(cluster.keel("link", "ls", project).splitlines())
+
+    for path in ["paper/a", "notes/b", "other/c", "f"]:
+        cluster.save(f"{project}/{path}", b"x")
+    for path in ["paper/", "other/", "f"]:
+        cluster.keel("link", "create", f"keel://{project}/{path}")
+    rename("notes/", "paper")
+    for words in ["merges the two folders", "shows the files to others", "may read /paper/"]:
+        browser.shows(words)
+    assert listed(cluster, project) == ["f", "notes/b", "other/c", "paper/a"]
+
+    rename("paper/", "old")
+    browser.shows("This ends these rights")
+    cluster.keel("link", "create", f"keel://{project}/paper/a")
+    browser.press("Move it")
+    browser.shows("may read /paper/a")
+    assert links() == 4
+    browser.press("Move it")
+    eventually("the move", lambda: "old/a" in listed(cluster, project))
+    assert links() == 2
+
+    visit(browser, project, "/delete-folder?path=other/")
+    browser.shows("may read /other/")
+    browser.press("Delete the folder")
+    eventually("the delete", lambda: "other/c" not in listed(cluster, project))
+    visit(browser, project, "/file?path=f")
+    browser.press("Delete")
+    browser.answer(True)
+    browser.shows("may read /f")
+    browser.press("Delete the file")
+    eventually("the delete", lambda: "f" not in listed(cluster, project))
+    assert links() == 0

@@ -6,7 +6,7 @@ use crate::harness::{Cluster, KEEL, eventually};
 use crate::projects::Shell;
 
 /// What a command that succeeds says on standard error.
-fn told(shell: &Shell, line: &str) -> String {
+pub fn told(shell: &Shell, line: &str) -> String {
     let output = shell.command(line).output().unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success(), "{line}: {said}");
@@ -147,7 +147,10 @@ fn a_move_replaces_nothing_without_a_word() {
     shell.fails("mv keel://demo/run-8/out.csv keel://demo/archive/../out.csv", 2, "does not resolve");
     assert_eq!(shell.run("cat keel://demo/archive/out.csv keel://demo/run-8/out.csv"), "78");
     // A move that was cut short has left the same bytes under both names.
-    assert_eq!(told(&shell, "mv -r keel://demo/again keel://demo/archive/"), "");
+    assert_eq!(
+        told(&shell, "mv -r keel://demo/again keel://demo/archive/"),
+        "keel: keel://demo/archive/ exists, so this merges the two folders\n"
+    );
     assert!(
         told(&shell, "mv keel://demo/run-8/out.csv keel://demo/archive/out.csv").contains("this replaces")
     );

@@ -145,6 +145,7 @@ fn q12_a_guests_own_right_comes_with_no_proof_of_anyone_elses() {
     let owner = Shell::new(&cluster);
     let guests = [7, 8].map(|seed| Shell::with_key(&cluster, &SecretKey::from_seed([seed; 32])));
     let rights = [("read", Right::Guest), ("add", Right::Add)];
+    owner.run("cp keel://demo/hello.txt keel://demo/in/hello.txt");
     for (guest, (name, _)) in guests.iter().zip(rights) {
         owner.run(&format!("share keel://demo/in/ {} --right {name}", guest.profile.key().public()));
     }

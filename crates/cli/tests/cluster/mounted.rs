@@ -641,6 +641,17 @@ fn a_guest_locks_commits_and_renames_in_her_folder_and_is_told_at_once_that_she_
         bob unmount g; keel cp -r keel://demo/p/m back; git -C back/r log | grep first; test "$(xargs < back/new/f)" = 'one two'"#);
 }
 
+/// PR1.
+#[test]
+fn a_mount_neither_gives_up_nor_takes_a_shared_folders_name() {
+    run(r#"
+        for path in all/paper/a notes/b; do echo x | keel cp - keel://demo/$path; done
+        link=$(keel link create keel://demo/all/paper/); keel mount -b keel://demo m
+        exits 1 busy mv m/all/paper m/old; exits 1 busy mv m/all m/old; exits 1 busy rm -r m/all/paper
+        exits 1 busy mv -T m/notes m/all/paper; test -d m/all/paper -a -f m/notes/b
+        keel link rm demo $link; mv m/all m/old; rmdir m/old/paper; keel unmount m"#);
+}
+
 #[test]
 fn a_mount_of_an_earlier_state_opens_no_version_that_was_erased_since_it_read_it() {
     run(r#"

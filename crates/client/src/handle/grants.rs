@@ -45,12 +45,10 @@ impl User {
         let mut all = Vec::new();
         let mut next = Some(Key::new(project, ""));
         while let Some(key) = next {
-            // A ring keeps the links of a key that has been revoked or ended, though none of them works.
             let mut makers = BTreeSet::new();
             for (holder, grant) in self.grants_at(&key, Recency::Fresh).await? {
                 let works = grant.link.is_some()
-                    && (makers.contains(&grant.by)
-                        || !self.grants_usable_by(&key, holder, Recency::NEVER_BACKWARD).await?.is_empty());
+                    && (makers.contains(&grant.by) || self.link_works(&key, holder).await?);
                 if works {
                     makers.insert(grant.by);
                     all.push((holder, grant));
@@ -59,6 +57,11 @@ impl User {
             next = self.members_at(&key, Recency::Fresh).await?.next_part(project);
         }
         Ok(all)
+    }
+
+    /// A ring keeps the links of a key that has been revoked or ended, though none of them works.
+    pub async fn link_works(&self, key: &Key, link: PublicKey) -> Result<bool, Error> {
+        Ok(!self.grants_usable_by(key, link, Recency::NEVER_BACKWARD).await?.is_empty())
     }
 
     /// The grants that this user may use in the ring that holds this key.

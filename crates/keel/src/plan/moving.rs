@@ -10,7 +10,8 @@ use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
 
 use super::needs::{Intent, Need};
 use super::report::{Action, Failure, Report, Step};
-use crate::entry::folder_prefix;
+use super::rights::{Arrival, Names, Rights};
+use crate::entry::{first_in, folder_prefix};
 use crate::error::About;
 use crate::likeness::widens;
 use crate::live::Live;
@@ -160,9 +161,25 @@ impl Moving {
         }
     }
 
+    pub fn names(&self) -> Names<'_> {
+        let files = Vec::from_iter(self.items().map(|item| (&*item.file.path, &*item.to)));
+        let (from, name) = match (&self.ends.folder, self.items().next()) {
+            (Some(folder), _) => (folder_prefix(folder), folder_prefix(&self.ends.to)),
+            (None, Some(item)) => (item.file.path.clone(), item.to.clone()),
+            (None, None) => return Names::default(),
+        };
+        Names {
+            given_up: vec![from],
+            arrival: Some(Arrival { project: &self.ends.destination, name, files }),
+        }
+    }
+
     pub async fn needs(&self) -> Result<Vec<Need>> {
         let Ends { source, destination, to, .. } = &self.ends;
         let mut needs = destination.needs_to_save(to, [source]);
+        if self.ends.is_a_merge().await? {
+            needs.push(Need::Merge(destination.address(&folder_prefix(to))));
+        }
         let mut displaced = Vec::new();
         for item in self.items() {
             if let Meets::Another(size) = item.meets {
@@ -180,7 +197,7 @@ impl Moving {
     }
 
     /// After a failure no request begins. The other files stay where they are, and the next plan moves them.
-    pub async fn run(mut self: Box<Self>, count_one: &impl Fn()) -> Result<Report> {
+    pub async fn run(mut self: Box<Self>, rights: &Rights, count_one: &impl Fn()) -> Result<Report> {
         let mut lease = None;
         let ends = &mut self.ends;
         if let Some(folder) = &ends.folder {
@@ -190,11 +207,14 @@ impl Moving {
                 lease = ends.source.lease_to_move(folder).await.about("nothing was moved")?;
             }
         }
-        let report = self.run_steps(count_one).await;
+        let report = match rights.end(&self.ends.source, self.names()).await {
+            Ok(()) => Ok(self.run_steps(count_one).await),
+            Err(error) => Err(error),
+        };
         if let Some(lease) = lease {
             lease.end().await;
         }
-        Ok(report)
+        report
     }
 
     async fn run_steps(self: Box<Self>, count_one: &impl Fn()) -> Report {
@@ -270,6 +290,16 @@ impl Ends {
             pairs.push((file, path));
         }
         Ok(pairs)
+    }
+
+    /// Whether a folder gets the name of one that exists.
+    async fn is_a_merge(&self) -> Result<bool> {
+        if self.folder.is_none() || self.to.is_empty() {
+            return Ok(false);
+        }
+        let folder = Key::new(self.destination.id(), folder_prefix(&self.to));
+        let first = Box::pin(first_in(&self.destination.keel.user, folder, Recency::NEVER_BACKWARD)).await;
+        Ok(first.about(self.destination.address(&self.to))?.is_some())
     }
 
     /// Whether one listing shows that no path in the destination folder has a version, not even a delete.

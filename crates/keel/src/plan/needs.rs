@@ -3,7 +3,7 @@
 use keel_client::{Recency, is_plain_path};
 
 use crate::live::Live;
-use crate::{Address, Entry, ErrorKind, Project, Result, Retention};
+use crate::{Address, Entry, ErrorKind, Project, Result, Retention, SharedName};
 
 /// Something that a user should be told, or asked, before a change is made.
 #[derive(Clone, Debug)]
@@ -19,6 +19,14 @@ pub enum Need {
     },
     /// Files are replaced or deleted.
     Loss(Loss),
+    /// A shared file or folder is moved or deleted, so these rights end.
+    EndOfRights(Vec<SharedName>),
+    /// Files move to where the holders of these rights can read them.
+    NewReaders(Vec<SharedName>),
+    /// These rights to add files stay with a name that is given up or taken.
+    RightsStay(Vec<SharedName>),
+    /// A folder's files join those of this folder, so that no move can part them again.
+    Merge(Address),
     /// Old versions are erased for good.
     Erasure {
         /// How many.
@@ -79,8 +87,9 @@ impl Need {
     pub fn is_required(&self) -> bool {
         match self {
             Self::OddPath(_) | Self::Exposure { .. } | Self::Expiry { .. } => true,
+            Self::EndOfRights(_) | Self::NewReaders(_) => true,
             Self::Loss(loss) => loss.intent == Intent::Unknowing || !loss.retention.is_a_way_back(),
-            Self::Erasure { .. } => false,
+            Self::RightsStay(_) | Self::Merge(_) | Self::Erasure { .. } => false,
         }
     }
 }

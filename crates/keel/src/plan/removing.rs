@@ -8,6 +8,8 @@ use keel_proof::{Condition, Deletion, Listed, Outcome, Refusal, VersionNumber};
 
 use super::needs::{Intent, Need};
 use super::report::{Action, Failure, Report, Step};
+use super::rights::{Names, Rights};
+use crate::entry::folder_prefix;
 use crate::error::About;
 use crate::raw::run_jobs;
 use crate::{Error, Project, Result, Saved, Scan, Shown};
@@ -113,6 +115,20 @@ impl Removing {
         seen
     }
 
+    pub fn names(&self) -> Names<'_> {
+        let mut given_up = Vec::new();
+        for (folder, items) in &self.groups {
+            match folder {
+                Some(folder) => given_up.push(folder_prefix(folder)),
+                None => {
+                    let deleted = items.iter().filter(|item| matches!(item.fate, Fate::Delete(_)));
+                    given_up.extend(deleted.map(|item| item.path.clone()));
+                }
+            }
+        }
+        Names { given_up, arrival: None }
+    }
+
     pub async fn needs(&self, project: &Project) -> Result<Vec<Need>> {
         let mut needs = Vec::new();
         for (folder, items) in &self.groups {
@@ -140,7 +156,12 @@ impl Removing {
         Ok(())
     }
 
-    pub async fn run(self, project: &Project, count_one: &impl Fn()) -> Report {
+    pub async fn run(self, project: &Project, rights: &Rights, count_one: &impl Fn()) -> Result<Report> {
+        if !rights.seen().is_empty() {
+            // No right ends for a delete that is bound to fail.
+            self.check(project).await?;
+        }
+        rights.end(project, self.names()).await?;
         let mut report = Report::default();
         let mut alone = Vec::new();
         let mut runs = Vec::new();
@@ -154,7 +175,7 @@ impl Removing {
         alone.extend(runs.extract_if(.., |run| run.len() == 1).flatten());
         alone.extend(delete_runs(project, runs, &mut report, count_one).await);
         report.run(alone, Item::step, |item| item.apply(project), count_one).await;
-        report
+        Ok(report)
     }
 }
 

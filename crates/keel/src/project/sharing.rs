@@ -176,6 +176,9 @@ impl Grant {
             if self.right.is_none() && !self.folder.is_empty() {
                 self.require_granted().await?;
             }
+            if let Some(right @ (Right::Add | Right::Read | Right::Write)) = self.right {
+                self.project.require_shareable(&self.folder, right).await?;
+            }
             let outcome = match self.right {
                 _ if self.is_limited() => user.grant(id, self.as_change()).await,
                 Some(right) => user.share(id, vec![(self.key, Some(right))]).await,

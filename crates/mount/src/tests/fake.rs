@@ -524,6 +524,10 @@ impl Remote for Fake {
         self.store.lock().split_at.is_none()
     }
 
+    async fn require_unshared(&self, _: &str) -> Result<()> {
+        Ok(())
+    }
+
     async fn others_lease(&self, path: &str) -> Result<Option<LeaseKind>> {
         let now = self.store.lock().seconds();
         let counts = |it: &&Lease| it.name.path == path && Some(it.holder) != self.holder && it.until > now;

@@ -154,6 +154,10 @@ impl Volume {
                 let why = "a folder here has paths that no disk can hold; `keel rm -r` removes them";
                 return Err(Error::Refused(Errno::NOTEMPTY, why.into()));
             }
+            let path = self.path(inode)?;
+            if names.is_empty() && !self.state.lock().pending.is_held(&path) {
+                self.remote.require_unshared(&path).await?;
+            }
         }
         self.save_copy_across_rings(inode).await?;
         self.save_folders_before_unlock(inode).await?;

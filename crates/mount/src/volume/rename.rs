@@ -64,6 +64,10 @@ impl Volume {
             }
             rename
         };
+        if is_folder {
+            let names = [&rename.old_path, &rename.new_path];
+            try_join_all(names.map(|name| self.remote.require_unshared(name))).await?;
+        }
         let unsent =
             if is_folder { self.freeze_if_held(&rename.old_path, &rename.new_path).await? } else { None };
         match unsent {

@@ -30,7 +30,7 @@ pub use parts::{count, folder_of, image_type, name_of, signers};
 pub use people::{form_word, lower_right, people, people_after_a_slip};
 pub use private::{accept_again, added_keys};
 pub use projects::projects;
-pub use questions::{delete_folder, has_changed, rename, restore_folder};
+pub use questions::{before_a_delete, before_a_move, delete_folder, has_changed, rename, restore_folder};
 pub use sharing::{new_link, sharing};
 pub use snapshots::snapshots;
 pub use visit::LinkPage;

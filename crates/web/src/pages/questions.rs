@@ -4,8 +4,8 @@ use axum::extract::Query;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
-use keel::Scan;
-use keel::plan::Step;
+use keel::plan::{Need, Plan, Step};
+use keel::{Scan, SharedName, Shown};
 use keel_admin::words::size;
 use keel_proof::Listed;
 use maud::{Markup, html};
@@ -14,7 +14,7 @@ use super::frame::{Tab, project_page};
 use super::parts::{Icon, count, folder_of, icon, name, name_of, saved_by};
 use crate::account::Target;
 use crate::failure::Result;
-use crate::folders::{Page, plan_delete, plan_restore, require_below_the_top};
+use crate::folders::{Destination, Page, plan_delete, plan_restore, require_below_the_top};
 use crate::links::with;
 use crate::retention::Retention;
 
@@ -32,10 +32,12 @@ pub async fn delete_folder(target: Target, Query(page): Query<Page>) -> Result<R
     };
     let links = target.links();
     let path = target.path();
+    let needs = plan.needs().await?;
     let main = html! {
         form.card method="post" action=(with(&links.delete_folder(path), "contents", plan.digest())) {
             h2 { "Delete " (name(name_of(path))) ", with " (amount(&plan.steps())) "?" }
             p.notice.bad[retention.keeps_nothing()] { (retention.in_words()) }
+            (consequences(&needs))
             div.tools {
                 button.primary { (icon(Icon::Bin)) "Delete the folder" }
                 a.button href=(links.folder(path)) { "Keep it" }
@@ -43,6 +45,72 @@ pub async fn delete_folder(target: Target, Query(page): Query<Page>) -> Result<R
         }
     };
     Ok(project_page(&target, Tab::Files, main).into_response())
+}
+
+/// For a file that has a link. `address` is where the request went.
+pub fn before_a_delete(target: &Target, address: &str, plan: &Plan, needs: &[Need]) -> Markup {
+    let main = html! {
+        form.card method="post" action=(with(address, "contents", plan.digest())) {
+            h2 { "Delete " (name(name_of(target.path()))) "?" }
+            (consequences(needs))
+            div.tools {
+                button.primary { (icon(Icon::Bin)) "Delete the file" }
+                a.button href=(target.links().file(target.path())) { "Keep it" }
+            }
+        }
+    };
+    project_page(target, Tab::Files, main)
+}
+
+pub fn before_a_move(
+    target: &Target,
+    to: &Destination,
+    shown: Option<Shown>,
+    plan: &Plan,
+    needs: &[Need],
+) -> Markup {
+    let links = target.links();
+    let path = target.path();
+    let main = html! {
+        form.card method="post" action=(with(&links.rename(path, shown.as_ref()), "contents", plan.digest())) {
+            h2 { "Move " (name(name_of(path))) ", with " (amount(&plan.steps())) "?" }
+            input type="hidden" name="name" value=(to.name);
+            input type="hidden" name="folder" value=(to.folder);
+            (consequences(needs))
+            div.tools {
+                button.primary { "Move it" }
+                a.button href=(links.page_of(path)) { "Leave it" }
+            }
+        }
+    };
+    project_page(target, Tab::Files, main)
+}
+
+fn consequences(needs: &[Need]) -> Markup {
+    let rights = |words: &str, shared: &[SharedName]| {
+        html! {
+            div.notice.warn { (words) ul { @for right in shared { li { (name(&right.to_string())) } } } }
+        }
+    };
+    html! {
+        @for need in needs {
+            @match need {
+                Need::EndOfRights(shared) => {
+                    (rights("This ends these rights for good, or they would open whatever next takes the name:", shared))
+                }
+                Need::NewReaders(shared) => (rights("This shows the files to others:", shared)),
+                Need::RightsStay(shared) => (rights("These rights stay with the name:", shared)),
+                Need::Merge(folder) => {
+                    p.notice.warn { (name(&folder.path)) " exists, so this merges the two folders." }
+                }
+                Need::OddPath(to) => {
+                    p.notice.warn { (name(&to.path)) " has a part that is empty, . or .., so a download leaves it out." }
+                }
+                // The site replaces and erases nothing, stays in one project, and says what a project keeps.
+                Need::Exposure { .. } | Need::Loss(_) | Need::Erasure { .. } | Need::Expiry { .. } => {}
+            }
+        }
+    }
 }
 
 /// The page for an error that names a save which the user has not seen. Any other is passed on.

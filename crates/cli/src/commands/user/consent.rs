@@ -8,7 +8,7 @@ use std::io::{self, IsTerminal, Write};
 
 use anyhow::Result;
 use keel::plan::{self, Intent, Loss, Need, Plan};
-use keel::{Retention, printable};
+use keel::{Retention, SharedName, printable};
 
 use super::address::Address;
 use super::exit::{note, usage};
@@ -128,6 +128,13 @@ fn in_words(need: &Need) -> String {
         Need::Loss(Loss { what, files, bytes, retention, .. }) => {
             format!("{what}: {}; {}", show::amount(*files, "file", *bytes), way_back(*retention))
         }
+        Need::EndOfRights(shared) => format!(
+            "this ends these rights for good, or they would open whatever next takes the name: {}",
+            SharedName::list(shared)
+        ),
+        Need::NewReaders(shared) => format!("this shows the files to others: {}", SharedName::list(shared)),
+        Need::RightsStay(shared) => format!("these rights stay with the name: {}", SharedName::list(shared)),
+        Need::Merge(folder) => format!("{folder} exists, so this merges the two folders"),
         Need::Expiry { project, versions, bytes, is_exact } => format!(
             "these limits erase for good, from {project}: {}{}",
             if *is_exact { "" } else { "up to " },

@@ -25,6 +25,9 @@ with the old name.
 It asks before it replaces a file, or takes files out of a private project. A script needs --yes for that, unless it names \
 the one file to replace, and the project keeps old versions for at least a day.
 
+A guest's or a link's right belongs to a name. So it also asks before it moves files into a shared folder, and before it moves \
+a shared file or folder, which ends the rights to read it. Only an owner may do that. A script needs --yes for both.
+
 Examples:
   keel mv keel://demo/draft.txt keel://demo/paper.txt
   keel mv -r keel://demo/run-7 keel://demo/archive/run-7"

@@ -18,6 +18,8 @@ use super::user_ctx::UserCtx;
     after_help = "Before it empties a project or erases a version, it says how much, and asks. A script is only told, unless the project \
 keeps old versions for under a day. Any -r then needs --yes.
 
+To delete a shared file or folder ends the rights to read it, so only an owner may. It asks, and a script needs --yes.
+
 Examples:
   keel rm keel://demo/notes.txt
   keel rm --if-version 3 keel://demo/notes.txt
