@@ -4,16 +4,13 @@
 use keel_proof::bundle::is_bundle;
 use keel_proof::call::Action;
 use keel_proof::content::Content;
-use keel_proof::grant::{Grant, LEAST_DROPPED_BYTES, OWN_FOR, room_of};
+use keel_proof::grant::{Grant, LEAST_DROPPED_BYTES, OWN_FOR, odd_part_in, room_of};
 use keel_proof::mode::{LINK_BITS, mode_of_kind};
 use keel_proof::provided::{Guard, Names};
 use keel_proof::{Attested, Condition, Key, Metadata, Op, Refusal, Request, Right};
 
 use crate::execution::{Execution, Step, require};
 use crate::files::{holds, is_live};
-
-/// The longest name that Linux's disks take.
-const NAME_BYTES: usize = 255;
 
 /// The grants that one author may use.
 struct Grants(Vec<Grant>);
@@ -75,14 +72,17 @@ impl Execution {
         if let Op::Move(moves) = request.op.plain() {
             for moved in moves {
                 let latest = self.state.latest(&Key::new(request.key.project, &moved.from))?;
-                if has_odd_part(&moved.to) || latest.is_some_and(|version| is_symbolic(&version.metadata)) {
+                if odd_part_in(&moved.to).is_some()
+                    || latest.is_some_and(|version| is_symbolic(&version.metadata))
+                {
                     return Ok(true);
                 }
             }
         }
         let path = &request.key.path;
-        let is_odd =
-            request.content().is_some_and(|it| has_odd_part(path) || it.size > 0 && path.ends_with('/'));
+        let is_odd = request
+            .content()
+            .is_some_and(|it| odd_part_in(path).is_some() || it.size > 0 && path.ends_with('/'));
         Ok(is_odd || request.metadata().is_some_and(is_symbolic))
     }
 
@@ -192,15 +192,4 @@ pub(crate) fn dropped_bytes(content: Option<Content>) -> u64 {
 
 fn is_symbolic(labels: &Metadata) -> bool {
     mode_of_kind(labels, LINK_BITS).is_some()
-}
-
-/// Whether some part would leave a folder on a disk, fits on none, or is a name that downloads keep for themselves.
-fn has_odd_part(path: &str) -> bool {
-    let is_odd = |part: &str| {
-        matches!(part, "" | "." | "..")
-            || part.len() > NAME_BYTES
-            || part.contains('\0')
-            || part.starts_with(".keel-")
-    };
-    path.split_terminator('/').any(is_odd)
 }

@@ -20,6 +20,7 @@ mod removing;
 mod report;
 mod restoring;
 mod rights;
+mod room;
 
 use keel_client::Recency;
 use keel_proof::Hash;

@@ -18,6 +18,7 @@ const RESENT_BYTES = 8_000_000;
 
 const SILENT = "Not saved, since keel web does not answer. Once it runs again, open its address and try again.";
 const BROKEN = "The connection broke. The file's history shows whether it was saved.";
+const NO_RECEIPT = "Something else answered in the site's place. The file's history shows whether it was saved.";
 
 const parse = (html) => new DOMParser().parseFromString(html, "text/html");
 const failureIn = (html) => parse(html).getElementById("failure")?.textContent ?? "keel web gave no reason";
@@ -39,7 +40,9 @@ function showLocalTimes(root) {
 
 // Fetches this page again, and swaps in the live parts that have changed. The keyboard's focus stays on its link.
 async function refresh() {
-  const response = await fetch(location.href, { signal: AbortSignal.timeout(10_000) });
+  // Without this, a link answers as it does to curl.
+  const headers = { Accept: "text/html" };
+  const response = await fetch(location.href, { headers, signal: AbortSignal.timeout(10_000) });
   if (!response.ok) throw new Error(response.statusText);
   const page = parse(await response.text());
   showLocalTimes(page);
@@ -128,7 +131,9 @@ async function post(address, body, silence) {
     throw new Error(silence, { cause });
   });
   if (!response.ok) throw new Error(failureIn(await response.text()));
-  return response.json();
+  return response.json().catch((cause) => {
+    throw new Error(NO_RECEIPT, { cause });
+  });
 }
 
 // Resolves to a receipt for each. A file that cannot be read, or was cancelled, must not stop the others.
@@ -271,7 +276,11 @@ function put(address, { file, row, signal }) {
     request.upload.onload = () => showAsSent(row);
     request.onload = () => {
       const { status, responseText } = request;
-      resolve(status === 200 ? JSON.parse(responseText) : { status, words: failureIn(responseText) });
+      try {
+        resolve(status === 200 ? JSON.parse(responseText) : { status, words: failureIn(responseText) });
+      } catch {
+        reject(new Error(NO_RECEIPT));
+      }
     };
     request.onabort = () =>
       reject(new Error("Cancelled. If it was nearly sent, its history shows whether it was saved."));

@@ -79,6 +79,11 @@ impl Failure {
         Self::new(StatusCode::BAD_REQUEST, detail)
     }
 
+    /// For a change to several paths, whose conflict must say which is meant.
+    pub fn of_a_plan(error: Error) -> Self {
+        if error.latest().is_some() { Self::new(StatusCode::CONFLICT, error) } else { error.into() }
+    }
+
     pub fn status_of(error: &Error) -> StatusCode {
         match error.kind() {
             ErrorKind::Invalid | ErrorKind::ReadOnly => StatusCode::BAD_REQUEST,

@@ -145,7 +145,8 @@ pub async fn rename(
             ),
             false => (Source::File(from), LongJob::default()),
         };
-        let plan = target.project.plan_move(source, &target.project, &to, Existing::Refuse).await?;
+        let plan = target.project.plan_move(source, &target.project, &to, Existing::Refuse).await;
+        let plan = plan.map_err(Failure::of_a_plan)?;
         if let Some(shown) = page.shown()?
             && let Err(error) = plan.require_moved_as_shown(&shown)
         {
@@ -219,13 +220,13 @@ impl Planned {
         let total = left + report.done.len();
         match report.into_result() {
             Err(first) if left > 0 && total > 1 => {
-                let Failure { status, detail, .. } = first.into();
+                let Failure { status, detail, .. } = Failure::of_a_plan(first);
                 Err(Failure::new(
                     status,
                     format!("{left} of its {total} files and folders were not {done}: {detail}"),
                 ))
             }
-            result => Ok(result.map(drop)?),
+            result => result.map(drop).map_err(Failure::of_a_plan),
         }
     }
 }

@@ -19,7 +19,7 @@ use keel::raw::Cause;
 use keel::{Condition, Keel, Pages, Project, Saved, Scan, ShareLink, Visit, printable};
 use keel_admin::words::size;
 use keel_http::{Budget, Peer};
-use keel_proof::grant::Grant;
+use keel_proof::grant::{Grant, odd_part_in};
 use keel_proof::limits::PATH_BYTES;
 use keel_proof::{Document, PublicKey, Right};
 use parking_lot::Mutex;
@@ -262,6 +262,7 @@ impl Visitor<'_> {
         if self.rest.is_empty() || self.rest.ends_with('/') {
             return Err(Failure::malformed("name the file, as `curl -T FILE LINK/` does"));
         }
+        require_a_plain_name(&self.rest)?;
         // The ring decides. This only spares everyone an upload that it would refuse.
         let bytes_left = self.bytes_left().await?;
         if body.size_hint().lower() > bytes_left {
@@ -285,6 +286,9 @@ impl Visitor<'_> {
         self.require_a_drop_box()?;
         let (files, _room) = uploads::read_files(body, &self.turns, &self.visits.budget).await?;
         let saves = files.iter().map(|file| async move {
+            if let Err(failure) = require_a_plain_name(&format!("{}{}", self.rest, file.name)) {
+                return failure.into();
+            }
             let path = self.path() + &file.name;
             match as_dropped(
                 Box::pin(self.project.write_from(&path, &file.bytes[..], Condition::Absent)).await,
@@ -295,6 +299,11 @@ impl Visitor<'_> {
         });
         Ok(Json(join_all(saves).await).into_response())
     }
+}
+
+/// The ring would only deny it, as it does a name that is taken.
+fn require_a_plain_name(path: &str) -> Result<()> {
+    odd_part_in(path).map_or(Ok(()), |why| Err(Failure::malformed(why)))
 }
 
 /// Words a refusal for someone who can see nothing of the folder.

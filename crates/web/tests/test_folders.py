@@ -152,3 +152,13 @@ def test_a_right_never_passes_with_a_name_unasked(cluster, browser, project):
     browser.press("Delete the file")
     eventually("the delete", lambda: "f" not in listed(cluster, project))
     assert links() == 0
+
+
+def test_a_rename_to_a_name_that_is_taken_says_so(cluster, browser, project):
+    """WB13."""
+    for path in ["a", "mid.bin"]:
+        cluster.save(f"{project}/{path}", b"x")
+    visit(browser, project, "/move?path=a")
+    browser.find("#name").clear()
+    browser.find("#name").send_keys("mid.bin", Keys.ENTER)
+    browser.shows("mid.bin exists, so nothing was moved", "#failure")

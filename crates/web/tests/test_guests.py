@@ -85,6 +85,21 @@ def test_a_link_to_a_file_gives_that_file_alone(cluster, browser, project, link,
     assert cluster.keel("ls", f"keel://{project}/opener", KEEL_HOME=str(tmp_path / "holder")) == b"opener\n"
 
 
+def test_a_drop_box_names_what_is_wrong_with_a_name_and_the_room_that_is_left(browser, link, tmp_path):
+    """PR9, WB14."""
+    url = link("open/", "--right", "add", "--limit", "1MB")
+    for name, why in [("x" * 256, b"at most 255 bytes"), ("sub/.keel-a", b"begin with .keel-")]:
+        status, said = curl("-T", "-", url + name, stdin=b"x")
+        assert status == 400 and why in said, said
+    (tmp_path / ".keel-b").write_bytes(b"x")
+    (tmp_path / "large").write_bytes(b"x" * 300_000)
+    browser.get(url)
+    browser.shows("There is room for 1.0 MB")
+    browser.find("#pick-files").send_keys(f"{tmp_path / '.keel-b'}\n{tmp_path / 'large'}")
+    browser.shows("begin with .keel-")
+    browser.shows("There is room for 700")
+
+
 def test_a_drop_box_takes_new_files_up_to_its_limit_and_shows_none(cluster, browser, project, link, tmp_path):
     url = link("open/", "--right", "add", "--limit", "1MB")
     for name, size in [("small", 10), ("large", 300_000), ("huge", 2_000_000), ("a b.txt", 1), ("curled", 5)]:

@@ -198,3 +198,14 @@ def test_an_upload_to_a_site_that_has_stopped_says_so(cluster, browser, project,
     (tmp_path / "a").touch()
     browser.find("#pick-files").send_keys(str(tmp_path / "a"))
     browser.shows("Not saved, since keel web does not answer")
+
+
+def test_an_upload_that_a_proxy_answers_with_its_own_page_is_not_left_waiting(browser, project, tmp_path):
+    """WB16."""
+    (tmp_path / "large").write_bytes(b"x" * 300_000)
+    browser.execute_script(
+        """const open = XMLHttpRequest.prototype.open;
+        XMLHttpRequest.prototype.open = function () { open.call(this, "GET", location.href); };"""
+    )
+    browser.find("#pick-files").send_keys(str(tmp_path / "large"))
+    browser.shows("Something else answered")

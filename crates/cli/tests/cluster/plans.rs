@@ -38,6 +38,7 @@ async fn a_plan_touches_only_the_versions_that_it_saw_and_the_next_plan_goes_on(
 
     let report = moving.run(Consent::Withheld, || {}).await.unwrap();
     assert_eq!((report.done.len(), report.failed[0].steps.len()), (0, 2));
+    assert!(report.failed[0].error.to_string().contains("just changed keel://demo/n/b"));
     assert_eq!(project.read("n/b").await.unwrap(), "n/b");
 
     let restore = project.plan_restore("d", Restore::DeletedInFolder).await.unwrap();
@@ -103,4 +104,44 @@ async fn a_folder_is_removed_as_it_was_shown_or_not_at_all() {
         }
     };
     assert_eq!(Vec::from_iter(first.iter().map(|(path, _)| &**path)), ["d/sub/b"]);
+}
+
+/// RD1.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_outlasts_a_split_between_its_names_or_inside_its_folder() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let mover = Shell::elsewhere(&cluster);
+    let project = open(&mover, "demo").await;
+    for (from, to, split) in [("a", "c", "b"), ("x", "y", "x/2")] {
+        save(&project, &[&format!("{from}/1"), &format!("{from}/3")]).await;
+        let plan = project.plan_move(Source::Folder(from), &project, to, Existing::Refuse).await.unwrap();
+        assert_eq!(plan.atomic_moves(), 1);
+        shell.run(&format!("admin split --at demo/{split} --yes"));
+        assert_eq!(plan.run(Consent::Withheld, || {}).await.unwrap().into_result().unwrap().len(), 2);
+        assert_eq!(paths(&project, to).await, [format!("{to}/1"), format!("{to}/3")]);
+        assert_eq!(project.stat(from).await.unwrap_err().kind(), ErrorKind::NotFound);
+    }
+}
+
+/// PR2 and WB8.
+#[test]
+fn a_move_or_a_restore_that_cannot_fit_in_the_quota_does_not_begin() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (0..300).for_each(|number| shell.write(&format!("d/{number}"), [0; 10_000]));
+    shell.script("keel project create p; keel project set p --quota 5.9MB; keel cp -r d keel://p/old");
+    let whole = shell.run("ls -r keel://p");
+    shell.fails("mv -r keel://p/old keel://p/new", 6, "so nothing was changed");
+    assert_eq!(shell.run("ls -r keel://p"), whole);
+    shell.run("rm -r keel://p/old");
+    shell.fails("restore -r keel://p/old", 6, "so nothing was changed");
+    assert_eq!(shell.run("ls -r keel://p"), "");
+
+    shell.script("keel project set p --quota 6.4MB; keel restore -r keel://p/old");
+    // Where the old name keeps no version, a move takes no room for its bytes.
+    shell.script(
+        "keel project create q; keel project set q --quota 3.5MB --keep-versions 0; keel cp -r d keel://q/old
+         keel mv -r keel://q/old keel://q/new",
+    );
 }

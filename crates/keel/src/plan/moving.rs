@@ -1,7 +1,9 @@
 //! Moving a file or a folder: in one request where one ring holds both names, and otherwise by a copy and a delete.
 
+use std::collections::VecDeque;
 use std::path::PathBuf;
 
+use futures_util::future::join_all;
 use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Error as Cause, Kind, Lister, Pick, Recency};
@@ -11,6 +13,7 @@ use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
 use super::needs::{Intent, Need};
 use super::report::{Action, Failure, Report, Step};
 use super::rights::{Arrival, Names, Rights};
+use super::room::{self, Addition};
 use crate::entry::{first_in, folder_prefix};
 use crate::error::About;
 use crate::likeness::widens;
@@ -117,16 +120,20 @@ impl Moving {
             .extend(items.extract_if(.., |item| matches!(item.meets, Meets::KeptFolder)).map(|it| it.file));
         ends.require_room(source, &items).await?;
 
-        let (moves, copies): (Vec<_>, _) =
-            items.into_iter().partition(|item| ends.share_a_ring(&item.file.path, &item.to));
+        let has_link = items.iter().any(|item| item.file.attributes().kind == Kind::Link);
+        let (requests, copies) = ends.divide(items)?;
         let checks = stream::iter(0..copies.len()).map(|index| ends.require_unlocked(&copies[index].file));
         checks.buffer_unordered(LOOKUPS_AT_ONCE).try_collect::<()>().await?;
-        let has_link = moves.iter().chain(&copies).any(|item| item.file.attributes().kind == Kind::Link);
-        let requests = ends.destination.keel.steps(ends.destination.id(), moves, Item::as_move)?;
-        if has_link && requests.len() + copies.len() > 1 {
-            ends.require_no_guest().await?;
+        let plan = Self { ends, requests, copies, markers };
+        // One request moves all or nothing.
+        if plan.requests.len() + plan.copies.len() > 1 {
+            if has_link {
+                plan.ends.require_no_guest().await?;
+            }
+            let additions = Vec::from_iter(plan.items().map(Item::as_addition));
+            room::require(&plan.ends.destination, &additions, plan.ends.is_one_project()).await?;
         }
-        Ok(Self { ends, requests, copies, markers })
+        Ok(plan)
     }
 
     fn items(&self) -> impl Iterator<Item = &Item> {
@@ -218,13 +225,15 @@ impl Moving {
     }
 
     async fn run_steps(self: Box<Self>, count_one: &impl Fn()) -> Report {
-        let Self { mut ends, requests, copies, markers } = *self;
+        let Self { mut ends, requests, mut copies, markers } = *self;
         let paths = requests.iter().flatten().chain(&copies).map(|item| &*item.to);
         // A file may move into a new folder of its own name.
-        let moved = copies.iter().filter(|_| ends.is_one_project()).map(|item| &*item.file.path);
+        let is_one_file = ends.is_one_project() && ends.folder.is_none();
+        let moved =
+            requests.iter().flatten().chain(&copies).filter(|_| is_one_file).map(|item| &*item.file.path);
         ends.destination = ends.destination.in_the_clear().keeping_pairs(paths.chain(moved));
         let ends = &ends;
-        let mut report = ends.run_requests(requests, count_one).await;
+        let mut report = ends.run_requests(requests, &mut copies, count_one).await;
         if report.has_failed() {
             report.not_begun.extend(copies.iter().map(Item::step_by_copy));
         } else {
@@ -261,6 +270,33 @@ impl Ends {
 
     fn share_a_ring(&self, from: &str, to: &str) -> bool {
         self.source.keel.share_a_ring(&Key::new(self.source.id(), from), &Key::new(self.destination.id(), to))
+    }
+
+    /// Into the groups that each move in one request, and the files that must be copied.
+    fn divide(&self, items: Vec<Item>) -> Result<(Vec<Vec<Item>>, Vec<Item>)> {
+        let (moves, copies): (Vec<_>, _) =
+            items.into_iter().partition(|item| self.share_a_ring(&item.file.path, &item.to));
+        Ok((self.destination.keel.steps(self.destination.id(), moves, Item::as_move)?, copies))
+    }
+
+    /// For a request that its ring has refused, since it has split. Returns whether this client now knows of a split among
+    /// these paths. Rings hold ranges, so the first and the last path tell.
+    async fn learn_of_split(&self, items: &[Item]) -> bool {
+        let paths = items.iter().flat_map(|item| [&item.file.path, &item.to]);
+        let Some((first, last)) = paths.clone().min().zip(paths.max()) else { return false };
+        for path in [first, last] {
+            if self.share_a_ring(first, last) {
+                let key = Key::new(self.destination.id(), path);
+                _ = self
+                    .destination
+                    .keel
+                    .user
+                    .since_now()
+                    .stat_stored(&key, Pick::Latest, Recency::Fresh)
+                    .await;
+            }
+        }
+        !self.share_a_ring(first, last)
     }
 
     async fn pair_file(&self, path: &str) -> Result<(Live, String)> {
@@ -401,19 +437,41 @@ impl Ends {
         unlocked.about(format!("did not move {}", self.source.address(&file.path)))
     }
 
-    async fn run_requests(&self, requests: Vec<Vec<Item>>, count_one: &impl Fn()) -> Report {
+    /// Adds to `copies` the files that a split has parted from their new names since the plan was made.
+    async fn run_requests(
+        &self,
+        requests: Vec<Vec<Item>>,
+        copies: &mut Vec<Item>,
+        count_one: &impl Fn(),
+    ) -> Report {
         let mut report = Report::default();
-        let mut waiting = requests.into_iter();
+        let mut waiting = VecDeque::from(requests);
         let mut under_way = FuturesOrdered::new();
         loop {
             while !report.has_failed()
                 && under_way.len() < REQUESTS_AT_ONCE
-                && let Some(items) = waiting.next()
+                && let Some(items) = waiting.pop_front()
             {
-                under_way.push_back(async move { (self.move_together(&items).await, items) });
+                under_way.push_back(async move {
+                    let result = self.move_together(&items).await;
+                    let spans_rings =
+                        result.as_ref().is_err_and(|error| error.kind() == ErrorKind::CrossesRings);
+                    let is_outdated = spans_rings && self.learn_of_split(&items).await;
+                    (result, is_outdated, items)
+                });
             }
-            let Some((result, items)) = under_way.next().await else { break };
+            let Some((result, is_outdated, items)) = under_way.next().await else { break };
             let steps = Vec::from_iter(items.iter().map(Item::step_by_move));
+            if is_outdated {
+                match self.divide(items) {
+                    Ok((requests, parted)) => {
+                        waiting.extend(requests);
+                        copies.extend(parted);
+                    }
+                    Err(error) => report.failed.push(Failure { error, steps }),
+                }
+                continue;
+            }
             steps.iter().for_each(|_| count_one());
             match result {
                 Ok(saves) => {
@@ -422,7 +480,7 @@ impl Ends {
                 Err(error) => report.failed.push(Failure { error, steps }),
             }
         }
-        report.not_begun.extend(waiting.flatten().map(|item| item.step_by_move()));
+        report.not_begun.extend(waiting.into_iter().flatten().map(|item| item.step_by_move()));
         report
     }
 
@@ -443,7 +501,8 @@ impl Ends {
             self.destination.keel.user.move_provided(self.destination.id(), moves, guards, None).await;
         let outcome = outcome.about(format!("moving {what}"))?;
         if let Outcome::Conflict { .. } = outcome.value {
-            what += ", since someone has just changed one of them";
+            let changed = Box::pin(self.first_changed(items)).await;
+            what += &format!(", since someone has just changed {}", changed.unwrap_or("one of them".into()));
         }
         let first = Saved::of(outcome).about(format!("did not move {what}"))?;
         let mut saves = Vec::new();
@@ -453,6 +512,18 @@ impl Ends {
             saves.push(Saved { version, certificate: first.certificate.clone() });
         }
         Ok(saves)
+    }
+
+    /// The address at which a move has met a conflict, if it can be found. That outcome has raised the user's floor.
+    async fn first_changed(&self, items: &[Item]) -> Option<String> {
+        let project = self.destination.nearby();
+        let seen =
+            items.iter().flat_map(|it| [(&it.file.path, it.file.version.number), (&it.to, it.replaces)]);
+        let lookups = seen.map(async |(path, number)| {
+            let latest = project.as_stored(path, Pick::Latest).await.ok()??;
+            (latest.number != number).then(|| project.address(path).to_string())
+        });
+        join_all(lookups).await.into_iter().flatten().next()
     }
 
     /// A folder's marker is copied first and deleted last, so that no file is ever without its folder's permissions.
@@ -527,6 +598,10 @@ impl Item {
 
     fn step_by_copy(&self) -> Step {
         Step::new(&self.to, Action::CopyAndDelete(self.file.path.clone()), self.file.content.size)
+    }
+
+    fn as_addition(&self) -> Addition<'_> {
+        Addition { file: &self.file, to: &self.to, is_new_name: self.replaces == VersionNumber(0) }
     }
 
     fn as_move(&self) -> Move {

@@ -8,6 +8,7 @@ use keel_proof::{Condition, Key, Listed, Time, Version, VersionNumber};
 use super::needs::{Intent, Need};
 use super::noted;
 use super::report::{Action, Report, Step};
+use super::room::{self, Addition};
 use crate::entry::folder_prefix;
 use crate::error::About;
 use crate::live::Live;
@@ -90,6 +91,14 @@ impl Restoring {
             }
         }
         plan.leave_alone(project, clashes);
+        if plan.items.len() > 1 {
+            let additions = plan.items.iter().map(|Item { old, .. }| Addition {
+                file: old,
+                to: &old.path,
+                is_new_name: false,
+            });
+            room::require(project, &Vec::from_iter(additions), false).await?;
+        }
         Ok(plan)
     }
 

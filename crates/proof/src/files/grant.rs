@@ -121,6 +121,20 @@ impl Grant {
     }
 }
 
+/// Why no guest may save at this path, if some part would leave a folder on a disk, fits on none, or is a name that downloads
+/// keep for themselves. ⚠ Execution goes by this.
+pub fn odd_part_in(path: &str) -> Option<&'static str> {
+    path.split_terminator('/').find_map(|part| match part {
+        "" | "." | ".." => Some("no part of a path may be empty, . or .."),
+        _ if part.len() > 255 => {
+            Some("a name may have at most 255 bytes, and many letters take two or three")
+        }
+        _ if part.contains('\0') => Some("a name may hold no null character"),
+        _ if part.starts_with(".keel-") => Some("no name may begin with .keel-"),
+        _ => None,
+    })
+}
+
 /// The most that the holder of these grants may still add, if only a drop box lets her save.
 pub fn room_of(grants: &[Grant]) -> Option<u64> {
     let mut rooms = grants.iter().filter(|grant| grant.lets_save()).map(|grant| grant.link);

@@ -1,7 +1,7 @@
 //! `keel mv`
 
 use anyhow::Result;
-use keel::plan::{Action, Done, Existing, Source};
+use keel::plan::{Action, Done, Existing, Source, Step};
 
 use super::address::Address;
 use super::batch::{Batch, run_plan};
@@ -53,7 +53,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let moved = if args.recursive { Source::Folder(&source.path) } else { Source::File(&source.path) };
     let existing = if args.if_absent { Existing::Refuse } else { Existing::Replace };
     let plan = from.plan_move(moved, &to, &destination.path, existing).await?;
-    let copies = plan.steps().iter().filter(|step| matches!(step.action, Action::CopyAndDelete(_))).count();
+    let is_a_copy = |step: &Step| matches!(step.action, Action::CopyAndDelete(_));
+    let copies = plan.steps().into_iter().filter(is_a_copy).count();
     let requests = plan.atomic_moves();
     let plan = args.consent.to_run(user_ctx, plan).await?;
     if !user_ctx.json {
@@ -61,13 +62,18 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
 
     let report = run_plan(user_ctx, plan).await?;
+    // The ring may have split meanwhile.
+    let copied = report.done.iter().filter(|done| is_a_copy(&done.step)).count();
+    if copies == 0 && copied > 0 && !user_ctx.json {
+        warn_unless_atomic(0, copied);
+    }
     let directory = user_ctx.keel.directory();
     let mut batch = Batch::new(user_ctx);
     batch.add_report(report, |done: Done| {
         let is_move = done.step.action != Action::Delete;
         let mut line = Ends { source, destination }.did(&directory, done);
         if is_move {
-            line.json["atomic"] = (requests == 1 && copies == 0).into();
+            line.json["atomic"] = (requests == 1 && copies + copied == 0).into();
         }
         line
     });
