@@ -26,7 +26,7 @@ Two more were not built. Saving only at the exit breaks P113, since `close` woul
 
 ## A dropped file must not undo later work
 
-A failed attempt's file may be collected after its retry has saved the whole. s3fs then puts the part on top. So each `open` for writing begins a read of the file's latest number, and does not wait for it.
+A failed attempt's file may be collected after its retry has saved the whole. s3fs then puts the part on top. So each `open` for writing reads the file's latest number. At first it did not wait for that, and since [LM4](bugs/LM4.md) it does.
 A dropped file is committed on the condition of that number. A file that has a condition already, as in modes `x` and `a`, begins no read.
 
 The study's trial read again and compared, before a plain commit. Its second reader, a model, found four faults in that:
@@ -40,7 +40,7 @@ The study's trial read again and compared, before a plain commit. Its second rea
 
 A file that another process created and deleted meanwhile now counts as changed too, since the condition names the delete's number.
 
-The cost is one fresh read for each `open` that has no condition. It is cancelled when the file is closed, and nobody waits for it.
+The cost is one fresh read for each `open` that has no condition.
 
 ## A wrong guess
 
@@ -60,7 +60,7 @@ A model tried the rule for 30 minutes, and found nine faults. The ranks moved to
 | NC8 | fsspec removed a cache's folder before its draft was dropped. | The draft is read by its descriptor. **Open:** dropped appends in a loop conflict, and exit with 1. |
 | NC9 | A text file had no `discard`. | It has. |
 | NC10 | Saves were ranked by `project/path`, across clusters. | By the project's identity. |
-| NC13 | Nobody waits for the read at `open`, so it could see another process's later save: 4 of 48 runs. | A version that is dated after the `open` is a conflict. Waiting would have added a round trip to every save. |
+| NC13 | Nobody waits for the read at `open`, so it could see another process's later save: 4 of 48 runs. | A version that is dated after the `open` is a conflict. Waiting would have added a round trip to every save. Since [LM4](bugs/LM4.md), `open` waits. |
 
 NC1 had four possible cures. Looking for a `__del__` on the stack is a guess again, and misses generators and C++ destructors. Ranking by the last write fails, since the destructor writes a footer.
 Discarding every overtaken close in silence breaks P113, and a program that opens, touches and then writes. So it raises, and only for a bare `close`: the end of a `with` says that all went well.

@@ -198,6 +198,7 @@ def _begin(cache: Any, path: str, mode: str, autocommit: bool, **options: Any) -
     pending = _pending(cache, path) if plain in ("rb", "ab") else None
     if pending and (earlier := pending.writer()) and earlier.closed:
         draft = make(earlier.project, earlier.path, earlier._take(), earlier._labels)
+        draft._basis = earlier._basis
         with open(pending.fn, "rb") as written:
             draft._begin_with(written)
         draft.autocommit = autocommit

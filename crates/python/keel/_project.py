@@ -130,8 +130,10 @@ class Project:
         content_type: str | None = None,
     ) -> Writer:
         """Begins a file's next version. Nothing changes until it is committed, which checks the condition."""
-        labels = labels_of(metadata, content_type)
-        return Writer(self, path, self._native.get().create(path, (if_version, if_absent)).wait(), labels)
+        return self._begin(path, (if_version, if_absent), labels_of(metadata, content_type))._read_basis()
+
+    def _begin(self, path: str, guard: tuple[int | None, bool], labels: dict[str, bytes]) -> Writer:
+        return Writer(self, path, self._native.get().create(path, guard).wait(), labels)
 
     def write(
         self,
@@ -144,9 +146,7 @@ class Project:
         content_type: str | None = None,
     ) -> Saved:
         """Saves these bytes as a file's next version."""
-        with self.create(
-            path, if_version=if_version, if_absent=if_absent, metadata=metadata, content_type=content_type
-        ) as writer:
+        with self._begin(path, (if_version, if_absent), labels_of(metadata, content_type)) as writer:
             writer.write(data)
             return writer.commit()
 

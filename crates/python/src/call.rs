@@ -37,7 +37,7 @@ struct Ended {
 }
 
 /// Reports a call's end when it is dropped, so a call that panics is reported too.
-pub struct Report(Arc<Ended>, u64);
+struct Report(Arc<Ended>, u64);
 
 impl Call {
     pub fn new<T>(work: impl Future<Output = keel::Result<T>> + Send + 'static) -> Self
@@ -53,7 +53,7 @@ impl Call {
     }
 
     /// Runs the call on other threads, and keeps the result for `wait`.
-    pub fn spawn(&self, report: Option<Report>) -> PyResult<()> {
+    fn spawn(&self, report: Report) -> PyResult<()> {
         let work = self.take()?;
         let task = AbortOnDropHandle::new(runtime()?.spawn(async move {
             let _report = report;
@@ -86,7 +86,7 @@ impl Call {
 
     /// Runs the call on other threads. Once `completions` has given back the token, `wait` has the result.
     fn start(&self, completions: &Completions, token: u64) -> PyResult<()> {
-        self.spawn(Some(Report(Arc::clone(&completions.0), token)))
+        self.spawn(Report(Arc::clone(&completions.0), token))
     }
 
     fn cancel(&self) {

@@ -141,17 +141,15 @@ impl Writer {
         }))
     }
 
-    /// Begins to read the number and the time of the file's latest version, unless the writer has a condition.
+    /// Reads the number of the file's latest version, unless the writer has a condition.
     fn read_basis(&self) -> PyResult<Option<Call>> {
         let Some(basis) = self.lock()?.as_ref().ok_or_else(unusable)?.basis() else { return Ok(None) };
-        let call = Call::new(async move { Ok(basis.await?.map_or((0, 0), |it| (it.number.0, it.time.0))) });
-        call.spawn(None)?;
-        Ok(Some(call))
+        Ok(Some(Call::new(async move { Ok(basis.await?.map_or(0, |it| it.number.0)) })))
     }
 
     /// Commits a dropped file, on its own condition or else on the version that [`Self::read_basis`] found. A conflict
     /// gives `None`, and not an exception, which could not be made while Python exits.
-    fn commit_dropped(&self, labels: BTreeMap<String, Vec<u8>>, read: Option<(u64, u64)>) -> PyResult<Call> {
+    fn commit_dropped(&self, labels: BTreeMap<String, Vec<u8>>, read: Option<u64>) -> PyResult<Call> {
         let mut writer = self.take_with(labels)?;
         let turn = Arc::clone(&self.turn);
         Ok(Call::new(async move {

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::UNIX_EPOCH;
 
 use keel::Saved;
 use parking_lot::Mutex;
@@ -16,8 +15,6 @@ use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 type Name = ([u8; 32], String);
 
 static RANKS: AtomicU64 = AtomicU64::new(1);
-/// The latest time at which a ring has dated a save of this process's, in microseconds.
-static LATEST_SAVE: AtomicU64 = AtomicU64::new(0);
 static WRITTEN: Mutex<BTreeMap<Name, Weak<Mutex<Saves>>>> = Mutex::new(BTreeMap::new());
 
 #[derive(Clone, Default)]
@@ -37,8 +34,6 @@ pub struct Turn {
     saves: Arc<Mutex<Saves>>,
     began: u64,
     rank: AtomicU64,
-    /// When it began, in microseconds. It is after this process's earlier saves, even if its clock is behind.
-    time: u64,
 }
 
 fn next_rank() -> u64 {
@@ -52,8 +47,7 @@ impl Turn {
         let saves = written.get(&name).and_then(Weak::upgrade).unwrap_or_default();
         written.insert(name.clone(), Arc::downgrade(&saves));
         let began = next_rank();
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        Self { name, saves, began, rank: began.into(), time: now.max(LATEST_SAVE.load(Ordering::Relaxed)) }
+        Self { name, saves, began, rank: began.into() }
     }
 
     /// The program has asked for this save now, so it comes after all that the program has saved so far.
@@ -84,7 +78,6 @@ impl Turn {
 
     /// `file = open(...)` in a loop drops each writer just after it has opened the next, which must then still save.
     pub fn note_dropped_save(&self, saved: &Saved) {
-        LATEST_SAVE.fetch_max(saved.certificate.header.time.0, Ordering::Relaxed);
         let mut saves = self.saves.lock();
         saves.began = saves.began.max(self.began);
         saves.version = saves.version.max(saved.version.0);
@@ -95,13 +88,11 @@ impl Turn {
         self.saves.lock().began > self.rank.load(Ordering::Relaxed)
     }
 
-    /// The version that a dropped file may replace, given the number and the time of the one that its read found. Nobody
-    /// waited for that read, so it may have seen a save that came after the `open`.
-    pub fn basis(&self, (number, time): (u64, u64)) -> Option<u64> {
+    /// The version that a dropped file may replace, given the one that its `open` found.
+    pub fn basis(&self, number: u64) -> Option<u64> {
         let saves = self.saves.lock();
         let has_own_save = saves.ended > self.rank.load(Ordering::Relaxed);
-        let has_later_save = time > self.time && number > saves.version;
-        if has_own_save || has_later_save { None } else { Some(number.max(saves.version)) }
+        if has_own_save { None } else { Some(number.max(saves.version)) }
     }
 }
 

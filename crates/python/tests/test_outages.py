@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 
 import fsspec
@@ -57,6 +58,42 @@ def test_an_outage_is_not_taken_for_a_missing_file_and_a_ticket_finds_the_outcom
             saved = patient.outcome("late", unknown.value.ticket)
             break
     assert [it.version.number for it in patient.list() if it.path == "late"] == ([saved.version] if saved else [])
+
+
+@pytest.mark.parametrize("through", ["", "simplecache::", "create"])
+def test_a_program_gets_a_file_only_once_the_ring_has_said_what_it_replaces(demo, through):
+    project = keel.Keel(profile=demo.profile, timeout=3600).project("demo")
+    fs, path = fsspec.url_to_fs(through.removesuffix("create") + "keel://demo/a", keel={"profile": demo.profile})
+    begin = partial(project.create, "a") if through == "create" else partial(fs.open, path, "wb")
+    begin().discard()
+    with ThreadPoolExecutor(1) as pool:
+        with demo.cut_off():
+            opened = pool.submit(begin)
+            assert not wait([opened], timeout=1).done
+        opened.result().discard()
+
+
+def test_a_file_that_was_opened_in_an_outage_is_saved_only_if_it_is_closed(demo):
+    program = """
+import keel, sys
+project = keel.Keel(timeout=5).project("demo")
+project.stat("hello.txt")
+print(flush=True), input()
+closed, dropped = project.create("closed"), project.create("dropped")
+print(flush=True), input()
+closed.close()
+"""
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    environment = os.environ | {"KEEL_HOME": demo.profile}
+    with subprocess.Popen([sys.executable, "-c", program], env=environment, **pipes) as writer:
+        writer.stdout.readline()
+        with demo.cut_off():
+            print(file=writer.stdin, flush=True), writer.stdout.readline()
+        project = keel.Keel(profile=demo.profile).project("demo")
+        project.write("dropped", b"hers")
+        errors = writer.communicate("\n", timeout=120)[1]
+    assert (writer.returncode, "could not read which version" in errors) == (1, True), errors
+    assert (project.read("closed"), project.read("dropped")) == (b"", b"hers")
 
 
 def test_a_waiting_call_releases_the_gil_and_ends_at_ctrl_c(demo):
