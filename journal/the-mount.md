@@ -41,6 +41,7 @@ The kernel's write-back cache is off: it would keep a log's lines for 30 s, and 
 
 `tar` creates each file with `O_EXCL`. That may be decided locally only while no other site can know of the folder, and the first save in it ends that. A fixed delay would drop a long `tar` to 7 files a second.
 "Until it is quiet" would never save an instrument's folder. So each new name extends the hold by 150 ms, about what it saves, up to 2 s ahead and a minute in all. One flat folder that takes over a minute still falls to the slow rate.
+Another site may be making the same folder, so the first such create now [claims it](claiming-a-new-folder.md).
 
 ## Figures
 

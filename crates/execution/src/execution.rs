@@ -299,7 +299,9 @@ impl Execution {
             }
             Op::Save { condition, content, metadata } => {
                 self.authorize_write(request)?;
+                let lapsed = self.require_movable(request, &[])?;
                 let outcome = self.write(id, request, Write::save(*condition, *content, metadata))?;
+                self.pass(lapsed)?;
                 // A bundle is counted when it is published.
                 if outcome.is_applied() && self.follows(Ruleset::V3) && request.bundled().is_none() {
                     self.charge_link(request, crate::guests::dropped_bytes(Some(*content)))?;

@@ -80,7 +80,7 @@ impl Execution {
     }
 
     /// Refuses moves unless their holder could take an exclusive lease of each source, and of each path that a guard names so.
-    /// A move between rings ends with a delete that has such a guard.
+    /// A move between rings ends with a delete that has such a guard, and a mount's exclusive create is a save that has one.
     pub(crate) fn require_movable(&mut self, request: &Request, moves: &[Move]) -> Step<Lapsed> {
         let mut search = Search::new(request, request.op.holder());
         let mut paths =

@@ -65,9 +65,14 @@ impl Execution {
                 require(is_here, Refusal::SpansRings)?;
                 self.require_own_lease(request, &key)
             }
-            // The move or the delete itself looks for the leases.
+            // The update itself looks for the leases.
             Guard::Unleased(path) => {
-                require(matches!(request.op.plain(), Op::Move(_) | Op::Delete { .. }), Refusal::Invalid)?;
+                let looks = match request.op.plain() {
+                    Op::Move(_) | Op::Delete { .. } => true,
+                    Op::Save { .. } => self.follows(Ruleset::V4),
+                    _ => false,
+                };
+                require(looks, Refusal::Invalid)?;
                 let is_here = if self.is_leased_as_a_folder(path) {
                     range.has_all_below(&key)
                 } else {

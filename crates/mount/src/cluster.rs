@@ -214,7 +214,10 @@ impl Remote for Cluster {
         let mut labels = save.attributes.to_labels();
         labels.extend(save.label.map(|label| (LABEL.into(), label_text(label).into_bytes().into())));
         labels.insert(PLACE_LABEL.into(), self.next_place().to_string().into_bytes().into());
-        let (as_holder, guards) = self.under(save.lease, save.path).await?;
+        let (as_holder, mut guards) = self.under(save.lease, save.path).await?;
+        if save.is_exclusive && self.exact.can_save_unleased(save.path) {
+            guards.push(Guard::Unleased(save.path.into()));
+        }
         let exact = as_holder.as_ref().unwrap_or(&self.exact);
         Ok(exact
             .commit_in_turn(save.path, upload.provided(guards), save.replaces, labels, in_keel(turn))

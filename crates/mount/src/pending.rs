@@ -14,8 +14,8 @@ use crate::process::Process;
 use crate::tree::{Inode, folders_of};
 use crate::volume::EarlyUpload;
 
-/// A new folder is *held*: nothing in it is sent, so no other site can know of it, and its names are decided here. The
-/// hold lasts this long at first. Each name that is made below it adds about what a round trip would have cost.
+/// A new folder is *held*: nothing in it is sent, so no other site can know of it, and its names are decided here. An
+/// exclusive one needs a claim too. The hold lasts this long at first. Each name that is made below it adds about what a round trip would have cost.
 const FIRST_HOLD: Duration = Duration::from_secs(1);
 const HOLD_FOR_A_NAME: Duration = Duration::from_millis(150);
 const MOST_HOLD_AHEAD: Duration = Duration::from_secs(2);
@@ -422,6 +422,15 @@ impl Pending {
         for folder in folders_of(path) {
             if let Some(Hold { until, at_most }) = self.holds.get_mut(folder) {
                 *until = (now.max(*until) + HOLD_FOR_A_NAME).min(now + MOST_HOLD_AHEAD).min(*at_most);
+            }
+        }
+    }
+
+    /// Gives the folders on the way to this path as long as new ones, since a program has had to wait.
+    pub fn restart_holds(&mut self, path: &str, now: Duration) {
+        for folder in folders_of(path) {
+            if let Some(Hold { until, at_most }) = self.holds.get_mut(folder) {
+                *until = (now + FIRST_HOLD).max(*until).min(*at_most);
             }
         }
     }

@@ -99,6 +99,8 @@ pub struct Save<'a> {
     pub label: Option<Label>,
     /// It fails with [`Error::Lapsed`](crate::Error::Lapsed) if a rival has passed this lease.
     pub lease: Option<UnderLease>,
+    /// If so, it fails with [`Error::Leased`](crate::Error::Leased) while another holder's lease covers its path.
+    pub is_exclusive: bool,
 }
 
 #[async_trait]

@@ -126,6 +126,26 @@ fn two_sites_see_each_other_and_keep_both_sides_of_a_conflict() {
 }
 
 #[test]
+fn an_exclusive_create_in_a_new_folder_keeps_out_a_site_that_has_saved_that_folder() {
+    run(r#"
+        keel mount -b keel://demo a; keel mount -b --site tokyo keel://demo b
+        for n in 1 2; do
+          python3 - $n <<'END'
+import os, sys
+def create(site):
+    try: return os.open(f"{site}/{sys.argv[1]}/lock", os.O_CREAT | os.O_EXCL | os.O_WRONLY)
+    except FileExistsError: return None
+for site in "ab": os.makedirs(f"{site}/{sys.argv[1]}", exist_ok=True)
+first = create("a")
+if sys.argv[1] != "1": os.fsync(os.open(f"b/{sys.argv[1]}", os.O_RDONLY))
+assert first is not None and create("b") is None
+END
+        done
+        mkdir a/new; cp script a/new/; sync a/new; keel mv -r keel://demo/new keel://demo/moved
+        keel unmount a; keel unmount b"#);
+}
+
+#[test]
 fn ordinary_programs_work_in_a_project_of_two_rings() {
     run(r#"
         keel mount -b keel://demo m; keel admin split --at demo/m --yes

@@ -154,6 +154,26 @@ fn a_lease_keeps_out_the_delete_that_ends_a_move_between_rings() {
 }
 
 #[test]
+fn a_folders_lease_keeps_out_anothers_exclusive_create_from_ruleset_4() {
+    let create = |holder| {
+        save(Condition::Absent, b"").provided(vec![Guard::Unleased("a/f".into())]).by_holder(Holder(holder))
+    };
+    for holder in [1, 2] {
+        let mut ring = Ring::with_project_under(Ruleset::V3);
+        assert_eq!(ring.run(OWNER, file("a/f"), create(2)), Outcome::Refused(Refusal::Invalid));
+        ring.raise_level();
+        ring.lease(1, Take, Exclusive, "a/");
+        assert_eq!(ring.run(OWNER, file("a/f"), create(2)), MOVING);
+        assert_eq!(ring.run(OWNER, file("a/g"), save(Condition::Absent, b"")), saved(1));
+        if holder == 2 {
+            ring.wait(LASTS);
+        }
+        assert_eq!(ring.run(OWNER, file("a/f"), create(holder)), saved(1));
+        assert_eq!(ring.lease(1, Renew, Exclusive, "a/"), if holder == 2 { LAPSED } else { DONE });
+    }
+}
+
+#[test]
 fn each_half_of_a_split_keeps_the_leases_that_bear_on_it() {
     let mut ring = Ring::with_project();
     for path in ["m/1", "m/9"] {

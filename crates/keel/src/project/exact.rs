@@ -135,6 +135,13 @@ impl Exact {
         Ok(other.map(|lease| lease.kind))
     }
 
+    /// Whether a save of this path can have the guard that no other holder's lease covers it.
+    pub fn can_save_unleased(&self, path: &str) -> bool {
+        let rules =
+            self.project.keel.user.client().least_rules_below(&Key::new(self.project.record.id, path));
+        rules.is_ok_and(|rules| rules >= Ruleset::V4)
+    }
+
     /// Whether one ring holds all of this folder, as far as is known here.
     pub fn is_in_one_ring(&self, folder: &str) -> bool {
         let last = format!("{folder}{}", String::from(char::MAX).repeat(keel_proof::limits::PATH_BYTES / 4));

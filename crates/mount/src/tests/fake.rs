@@ -103,6 +103,8 @@ enum Next {
     Provided(Vec<Guard>),
     /// It makes no version, but has the update refused unless this lease is kept.
     Leased(UnderLease),
+    /// It makes no version, but has the update refused if another holder's lease covers this path.
+    Unleased,
 }
 
 impl Store {
@@ -222,6 +224,7 @@ impl Store {
         for (path, _, next) in &update {
             match next {
                 Next::Leased(lease) if !self.keeps(lease) => return Err(Error::Lapsed),
+                Next::Unleased => unleased.push(path.as_str()),
                 Next::CopyOf(from) => unleased.push(from.as_str()),
                 Next::Provided(_) if self.would_clash(path) => return Err(Error::Conflict),
                 Next::Provided(guards) => {
@@ -253,7 +256,7 @@ impl Store {
                 Next::Save(content, attributes, label) => (Some((content, attributes)), label),
                 Next::CopyOf(from) => self.files[&from].last().map(|it| (it.saved, it.label)).unwrap(),
                 Next::Delete => (None, None),
-                Next::Provided(_) | Next::Leased(_) => continue,
+                Next::Provided(_) | Next::Leased(_) | Next::Unleased => continue,
             };
             self.files.entry(path).or_default().push(Version { height: self.height, saved, label });
         }
@@ -504,6 +507,9 @@ impl Remote for Fake {
         let next = Next::Save(content, save.attributes, label);
         let mut update = vec![(save.path.into(), save.replaces, next)];
         update.extend(save.lease.map(|lease| (save.path.into(), save.replaces, Next::Leased(lease))));
+        if save.is_exclusive {
+            update.push((save.path.into(), save.replaces, Next::Unleased));
+        }
         self.update_in_turn(update, save.label.is_some(), turn).await?;
         Ok((VersionNumber(save.replaces.0 + 1), content))
     }

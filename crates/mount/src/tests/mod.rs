@@ -1,5 +1,6 @@
 //! Volumes on a fake Keel, without FUSE. `KEEL_SEEDS=5000` makes the random tests longer.
 
+mod claims;
 mod conflicts;
 mod fake;
 mod journal;

@@ -75,7 +75,7 @@ fn of_two_sites_only_one_makes_a_file_exclusively_or_renames_it() {
 }
 
 #[test]
-fn names_in_a_new_folder_wait_for_nothing_and_cost_one_update_each() {
+fn names_in_a_new_folder_wait_only_for_its_claim_and_cost_one_update_each() {
     with_seeds(1, async |store| {
         let site = Site::new(&store).await;
         site.mkdir("new").await.unwrap();
@@ -83,7 +83,8 @@ fn names_in_a_new_folder_wait_for_nothing_and_cost_one_update_each() {
             let began = Instant::now();
             site.volume.close(site.create("new/draft", true).await.unwrap(), true);
             site.rename("new/draft", &format!("new/{number}"), true).await.unwrap();
-            assert_eq!((began.elapsed(), store.lock().updates), (Duration::ZERO, 0));
+            assert_eq!((began.elapsed() > Duration::ZERO, store.lock().updates), (number == 0, 0));
+            assert_eq!(store.lock().serial, 1);
             pass(20).await;
         }
         pass(5000).await;

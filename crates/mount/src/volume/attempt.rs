@@ -179,9 +179,19 @@ impl Volume {
                 let label =
                     Some(Label { token: job.token, attempt: stage.attempt, replaces: Some(replaces) });
                 let (attributes, uploaded) = (*attributes, uploaded.clone());
-                let saved = self
-                    .remote
-                    .save(Save { path, replaces, attributes, contents, uploaded, label, lease }, turn);
+                let saved = self.remote.save(
+                    Save {
+                        path,
+                        replaces,
+                        attributes,
+                        contents,
+                        uploaded,
+                        label,
+                        lease,
+                        is_exclusive: false,
+                    },
+                    turn,
+                );
                 let revision = stage.attempt.revision;
                 saved.await.map(|(number, content)| Outcome::Saved { revision, number, content })
             } else {

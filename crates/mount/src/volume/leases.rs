@@ -1,5 +1,5 @@
 //! The mount's *leases*, which the ring keeps (rule X12). A file's gives the right to lock it, and a folder's the right to
-//! rename it in several requests.
+//! rename it in several requests, or to [decide its new names](super::claims).
 //!
 //! A lease is given up only once what was written under it is saved. Its next holder first catches up.
 
@@ -159,7 +159,7 @@ impl Volume {
         Ok(())
     }
 
-    async fn end_lease(&self, name: &LeaseName, lease: &mut Lease) -> Result<()> {
+    pub(super) async fn end_lease(&self, name: &LeaseName, lease: &mut Lease) -> Result<()> {
         if lease.tenure != Tenure::Free {
             lease.tenure = Tenure::Unknown;
             match self.remote.change_lease(name, self.holder()?, Want::End).await {
@@ -279,13 +279,13 @@ impl Volume {
         }
     }
 
-    /// For a rename that began to wait at this time, and has met another holder's lease. Returns once it may try again. A
-    /// folder's lease ends with its rename, or lapses.
+    /// For a rename or a create that began to wait at this time, and has met another holder's lease. Returns once it may try again. A
+    /// folder's lease ends with its rename or its claim, or lapses.
     pub(super) async fn wait_for_rival(&self, rival: Rival, since: Duration) -> Result<()> {
         if rival == Rival::File && self.remote.now() >= since + WAIT_FOR_LOCKS {
             return Err(Error::Refused(
                 Errno::BUSY,
-                "another mount has locked a file that would move".into(),
+                "another mount has locked a file that would move, or be made".into(),
             ));
         }
         pause().await;
@@ -315,7 +315,11 @@ impl Volume {
         };
         let (result, ()) = join(work.inspect(|_| ended.notify_one()), renew).await;
         if !matches!(result, Err(Error::Unavailable(_))) {
-            join_all(leases.each_mut().map(|(name, lease)| self.end_lease(name, lease))).await;
+            let now = self.remote.now();
+            let unneeded = leases
+                .iter_mut()
+                .filter(|(name, _)| self.state.lock().needs_claim(&name.path, now) != Some(true));
+            join_all(Vec::from_iter(unneeded.map(|(name, lease)| self.end_lease(name, lease)))).await;
         }
         result
     }
@@ -359,6 +363,8 @@ impl Volume {
                 }
                 may_be_own || is_awaited
             });
+            let State { claims, leases, .. } = &mut *state;
+            claims.retain(|folder, _| leases.contains_key(&LeaseName::exclusive(folder)));
         }
     }
 
@@ -372,11 +378,15 @@ impl Volume {
         if now < lease.next_try {
             return;
         }
+        let needs_claim = self.state.lock().needs_claim(&name.path, now);
         let saved = match lease.saving.take_if(|saving| saving.is_finished()) {
             Some(saving) => saving.await.ok(),
             None => None,
         };
         let mut result = match saved {
+            // A claim hurries no save, which would end the holds of other new folders.
+            _ if needs_claim == Some(true) => Ok(()),
+            _ if needs_claim == Some(false) => self.end_lease(&name, &mut lease).await,
             Some(Err(error)) if !name.is_of_a_folder() || matches!(error, Error::Unavailable(_)) => {
                 Err(error)
             }
@@ -440,7 +450,7 @@ impl State {
     }
 
     /// Why Keel refuses the file that all later ones wait for.
-    fn refusal_in_line(&self) -> Option<Error> {
+    pub(super) fn refusal_in_line(&self) -> Option<Error> {
         let (_, token) = self.pending.order.within(..).next()?;
         let Change { path, trouble, .. } = &self.pending.get(token).filter(|it| it.is_refused)?.change;
         let why = trouble.as_deref().unwrap_or_default();
@@ -475,6 +485,6 @@ impl State {
 }
 
 /// Of a random length, so that two rivals do not keep in step.
-async fn pause() {
+pub(super) async fn pause() {
     tokio::time::sleep(ASK_EVERY.mul_f32(0.5 + fastrand::f32())).await;
 }

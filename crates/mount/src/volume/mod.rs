@@ -5,6 +5,7 @@
 
 mod alike;
 mod attempt;
+mod claims;
 mod early;
 mod files;
 mod folder_times;
@@ -128,6 +129,7 @@ struct State {
     unlocked: leases::Unlocked,
     awaited_locks: Vec<(Inode, Lock)>,
     leases: leases::Leases,
+    claims: claims::Claims,
     /// The latest marker of the mounted folder that the feed has shown.
     top_marker: Option<VersionNumber>,
     /// When that marker was last read.
@@ -188,6 +190,7 @@ impl Volume {
             unlocked: Default::default(),
             awaited_locks: Vec::new(),
             leases,
+            claims: Default::default(),
             top_marker,
             top_read,
             latest_learned: None,

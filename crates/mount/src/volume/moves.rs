@@ -171,6 +171,7 @@ impl Volume {
                 uploaded: None,
                 label: None,
                 lease: None,
+                is_exclusive: false,
             };
             match self.remote.save(save, Turn::ANY).await {
                 Err(Error::Conflict) => {}

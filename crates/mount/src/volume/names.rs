@@ -7,7 +7,9 @@ use super::{Stat, State, Volume};
 use crate::journal::{Change, Contents, Event, Token};
 use crate::order::SETTLE;
 use crate::remote::{Save, Stored, Turn};
-use crate::tree::{Endpoint, Inode, Node, Standing, folders_of, is_a_name, is_within, name_of, wall_time};
+use crate::tree::{
+    Endpoint, Inode, Node, Standing, folder_of, folders_of, is_a_name, is_within, name_of, wall_time,
+};
 use crate::{Error, Result};
 
 pub const NAME_BYTES: usize = 255;
@@ -50,18 +52,25 @@ impl Volume {
         let (path, time) = (self.state.lock().new_path(parent, name, kind)?, wall_time());
         let node = Node::new(path, Attributes::new(kind, mode, time), time, None);
         self.know(parent, name, self.usual_need()?).await?;
+        let claim = match new {
+            New::File { is_exclusive: true, .. } => self.claim(folder_of(&node.path)).await?,
+            _ => None,
+        };
         let mut events = vec![Event::Begun(node.new_change())];
         if let New::Link { target } = new {
             events.push(Event::Written { offset: 0, run: self.spool.lock().append(target)?, time });
         }
         {
             let mut state = self.state.lock();
-            let is_held = state.pending.is_held(state.tree.folder(parent)?.0);
             match (state.tree.child(parent, name)?, new) {
                 // It has appeared since the caller looked. The kernel looks again, and opens it.
                 (Some(_), New::File { is_exclusive: false, .. }) => return Err(Errno::STALE.into()),
                 (Some(_), _) => return Err(Errno::EXIST.into()),
-                (None, New::File { is_exclusive: true, .. }) if !is_held => {}
+                (None, New::File { is_exclusive: true, .. }) => {
+                    if claim.is_some_and(|claim| state.add_to_claim(&claim, &node.path)) {
+                        return self.make_here(&mut state, parent, node, events);
+                    }
+                }
                 (None, New::Endpoint { kind, .. }) => {
                     return state.add_new(parent, Node { endpoint: Some(kind), ..node });
                 }
@@ -108,6 +117,7 @@ impl Volume {
         let stamp = self.freshness.for_update();
         let save = async {
             let (mut races, mut refused) = (0, None);
+            let since = self.remote.now();
             while races < RACES {
                 let (replaces, false) = self.remote.latest(&path).await? else { break };
                 let after = self.turn(follows + 1, &path, refused.as_ref()).await.request;
@@ -119,10 +129,12 @@ impl Volume {
                     uploaded: None,
                     label: None,
                     lease: None,
+                    is_exclusive: true,
                 };
                 match self.remote.save(save, Turn { after: after.clone(), ..Turn::ANY }).await {
                     Err(Error::Conflict) => races += 1,
                     Err(Error::Early) => refused = after,
+                    Err(Error::Leased(rival)) => self.wait_for_rival(rival, since).await?,
                     Ok(saved) => return self.report_namesakes(&path).await.map(|()| saved),
                     error => return error,
                 }
@@ -250,6 +262,7 @@ impl Volume {
     /// it would vanish.
     pub(super) fn note_departure(&self, state: &mut State, inode: Inode) -> Result<()> {
         state.touch(inode)?;
+        state.note_departure_from_claims(inode)?;
         let is_endpoint = |(_, child)| state.tree.node(child).is_ok_and(|it| it.endpoint.is_some());
         let is_empty = state.tree.folder(inode)?.1.children().rev().all(is_endpoint);
         let node = state.tree.node(inode)?;

@@ -402,6 +402,7 @@ impl Volume {
                     uploaded: None,
                     label: None,
                     lease: None,
+                    is_exclusive: false,
                 },
                 Turn::ANY,
             )

@@ -34,6 +34,7 @@ impl Volume {
                 self.finish_moves(&self.path(inode)?).await?;
             }
             self.sync_log().await?;
+            self.end_needless_claims().await;
             if rests_on_earlier_saves {
                 self.require_no_loss().await?;
             }

@@ -33,7 +33,8 @@ pub enum Guard {
     NothingBelow(String),
     /// The update's holder has an exclusive lease of this file or folder, and no rival has passed it (rule X12).
     Leased(String),
-    /// The holder of this move could take an exclusive lease of this file or folder.
+    /// The holder of this move, delete or save could take an exclusive lease of this file or folder. A save may have it from
+    /// ruleset 4.
     Unleased(String),
 }
 
