@@ -1,6 +1,6 @@
-# CO42: `ok-to-stop` counts a member whose every second sync is slow
+# CO42: `ok-to-stop` counted a member whose every second sync was slow
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -8,16 +8,16 @@ A model found it, trying to break [FS13](FS13.md)'s fix. Another member was then
 
 ## Cause
 
-One quick sync ends the count of slow ones, and a content disk's syncs are not counted.
+One quick sync ended the count of slow ones.
 
 ## Fix
 
-None was built.
+A quick sync takes only half a second off the count. A content disk's syncs are [still not counted](CO42a.md).
 
 ## Cost
 
-None.
+A disk that has recovered counts again after up to seven syncs, and not after one.
 
 ## Tests
 
-`audit/bugs/CO42.py`.
+`a_disk_counts_as_stalled_while_the_logs_syncs_are_often_slow` in `store/src/shared.rs`.

@@ -22,4 +22,4 @@ Two readings of the clock for each sync of the log, which was not timed. A disk 
 
 ## Tests
 
-`a_disk_counts_as_stalled_while_every_sync_of_the_log_is_slow` in `store/src/shared.rs`. Planted: `a-slow-disk-counts-as-sound`.
+`a_disk_counts_as_stalled_while_the_logs_syncs_are_often_slow` in `store/src/shared.rs`. Planted: `a-slow-disk-counts-as-sound`.

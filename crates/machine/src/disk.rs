@@ -137,7 +137,7 @@ pub trait Disk: Send + Sync {
         self.space()
     }
 
-    /// Whether a write under way, or each of the latest, has taken far longer than on a working disk.
+    /// Whether a write under way, or many of the latest, have taken far longer than on a working disk.
     fn is_stalled(&self) -> bool {
         false
     }

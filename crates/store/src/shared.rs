@@ -31,7 +31,7 @@ const SPACE_CHECK_SPACING: Duration = Duration::from_millis(20);
 const STALLED_AFTER: Duration = Duration::from_secs(20);
 
 /// A ring that needs a member whose log takes longer than this to sync fails requests. Such a disk counts as stalled once
-/// its syncs have all been so for [`SLOW_FOR`].
+/// such syncs have taken [`SLOW_FOR`]. Each quick one takes half a second off that, so one in between does not clear it.
 const SLOW_SYNC: Duration = Duration::from_secs(1);
 const SLOW_FOR: Duration = Duration::from_secs(9);
 
@@ -55,7 +55,7 @@ pub struct Shared {
     pub writers: Mutex<Vec<Arc<Queue<Job>>>>,
     /// That of the vote log. A secondary has none.
     pub log_queue: std::sync::OnceLock<Arc<Queue<Job>>>,
-    /// The time that the log's syncs have taken since the last quick one.
+    /// The time that the log's slow syncs have taken lately.
     slow_for: Mutex<Duration>,
     page_cache: Arc<PageCache>,
     /// When the file system was last asked, and how much of its room is not yet spoken for.
@@ -132,7 +132,11 @@ impl Shared {
     pub fn on_log_synced(&self, took: Duration) {
         let mut slow_for = self.slow_for.lock();
         // One long sync may be a pause of the process.
-        *slow_for = if took > SLOW_SYNC { *slow_for + took.min(SLOW_FOR / 3) } else { Duration::ZERO };
+        *slow_for = if took > SLOW_SYNC {
+            (*slow_for + took.min(SLOW_FOR / 3)).min(SLOW_FOR + SLOW_FOR / 3)
+        } else {
+            slow_for.saturating_sub(SLOW_SYNC / 2)
+        };
     }
 
     fn measure_room(&self) -> u64 {
@@ -284,14 +288,18 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_counts_as_stalled_while_every_sync_of_the_log_is_slow() {
+    fn a_disk_counts_as_stalled_while_the_logs_syncs_are_often_slow() {
         let folder = tempfile::tempdir().unwrap();
         let shared = Shared::open(folder.path(), &Config::new(Role::Primary), &[], Box::new(drop)).unwrap();
-        let stalled = [60, 0, 4, 4, 4, 0].map(|seconds| {
-            shared.on_log_synced(Duration::from_secs(seconds));
+        let is_stalled_after = |syncs: &[u64]| {
+            syncs.iter().for_each(|seconds| shared.on_log_synced(Duration::from_secs(*seconds)));
             shared.is_stalled()
-        });
-        assert_eq!(stalled, [false, false, false, false, true, false]);
+        };
+        let quick = [0; 24];
+        let steps: [&[u64]; 6] = [&[60], &quick, &[4, 4], &[4], &[0; 7], &quick];
+        assert_eq!(steps.map(is_stalled_after), [false, false, false, true, false, false]);
+        assert!(is_stalled_after(&[8, 0].repeat(4)), "every second sync is slow");
+        assert!(is_stalled_after(&[8, 0].repeat(100)) && !is_stalled_after(&[0; 7]));
     }
 
     #[test]

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 # marks: timing; needs: root
-"""Every second sync of one member takes 8 s, and another is stopped with leave. With --control no disk is slow."""
+"""Each sync of one member's uploads takes 18 s, and another is stopped with leave. With --control no disk is slow."""
 
 import atexit
 import os
+import pathlib
 import subprocess as sp
 import sys
 import time
@@ -16,11 +17,13 @@ c = cluster.Cluster(["a-1", "b-1", "c-1", "d-1"])
 c.enrol("una")
 c.must("una", "project", "create", "ppp", "--home", "a")
 if "--control" not in sys.argv:
-    slow = ["-etrace=fdatasync", "-einject=fdatasync:delay_enter=8000000:when=1+2"]
-    tracer = sp.Popen(["strace", "-qqf", "-o", os.devnull, *slow, "-p", str(c.p["a-1"].pid)])
+    slow = ["-etrace=fdatasync", "-einject=fdatasync:delay_enter=18000000"]
+    threads = pathlib.Path(f"/proc/{c.p['a-1'].pid}/task").iterdir()
+    writer = next(it.name for it in threads if (it / "comm").read_text().lower().startswith("store-chunks"))
+    tracer = sp.Popen(["strace", "-qq", "-o", os.devnull, *slow, "-p", writer])
     atexit.register(tracer.kill)
-for _ in range(40):
-    c.must("una", "cp", "-", "keel://ppp/f", input="x")
+for _ in range(60):
+    c.must("una", "cp", "-", "keel://ppp/f", input=os.urandom(1 << 19).hex())
     time.sleep(1)
 for _ in range(10):  # The manual's loop.
     if c.k("admin", "admin", "ok-to-stop", "b-1").returncode == 0:
@@ -34,7 +37,7 @@ end, codes = time.time() + 90, []
 while time.time() < end:
     for command in (["cp", "-"], ["cat"]):
         began = time.time()
-        codes.append(c.k("una", *command, "keel://ppp/f", input="x").returncode)
+        codes.append(c.k("una", *command, "keel://ppp/f", input=os.urandom(1 << 19).hex()).returncode)
         if time.time() - began > 2:
             print(f"{command[0]} exits with {codes[-1]} after {time.time() - began:.0f} s")
     time.sleep(1)
