@@ -9,6 +9,7 @@ import sys
 import time
 
 sys.path.insert(0, os.environ["KEEL_REPO"] + "/audit/bugs")
+from children import Child
 from demo import control, end, enter, sh
 
 enter()
@@ -24,8 +25,8 @@ for way in ["by program", "job too"]:
         # As `pidof /usr/bin/keel` chooses, but only among this job's processes.
         own = {run.pid, *map(int, sh(f"ps -o pid= --ppid {run.pid}").stdout.split())}
         targets = [it for it in own if os.path.samefile(f"/proc/{it}/exe", f"/proc/{run.pid}/exe")]
-    for target in [run.pid] if control else targets:
-        os.kill(target, signal.SIGTERM)
+    for target in [run] if control else [run if it == run.pid else Child(it, run.pid) for it in targets]:
+        target.send_signal(signal.SIGTERM)
     count = int(run.communicate()[0])
     if count != 1:
         bugs.append(f"{way}: the job got {count} signals")

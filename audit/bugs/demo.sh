@@ -8,6 +8,7 @@ if [ -z "$VERDICT" ]; then
   read -r code words < verdict || { tail log; echo "cannot tell"; exit 2; }
   echo "$words"; exit "$code"
 fi
+source "$KEEL_REPO/audit/bugs/children.sh" || exit 2
 umask 022
 say() { echo "$*" > "$VERDICT"; exit; }
 must() { "$@" || say 2 "cannot tell: $* failed"; }

@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Sourced after servers.sh by scripts that mount a project.
-MOUNTS=; trap 'kill -9 $MOUNTS 2>/dev/null; finish' EXIT
+MOUNTS=; trap 'signal KILL $MOUNTS 2>/dev/null; finish' EXIT
 cannot() { echo "cannot tell: $*"; exit 2; }
 # Mounts an address at a folder, with any further options. $M is then the mount's process.
 mnt() { keel mount "$@" 2>> mount.log & M=$!; disown; MOUNTS+=" $M"

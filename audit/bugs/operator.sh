@@ -1,8 +1,9 @@
 # Sourced by scripts that run a cluster on loopback as docs/run/set-up.md says, from the administrator's profile.
 # A server's site is the part of its name before the dash.
+source "$KEEL_REPO/audit/bugs/children.sh" || exit 2
 top=$(mktemp -d); cd "$top" || exit 2; export KEEL_HOME=$top/admin; unset KEEL_SITE
 ip=127.$((RANDOM % 200 + 20)).$((RANDOM % 250)).1 port=7400; declare -A pid line
-trap 'exec 2>/dev/null; kill -9 ${pid[*]} $(jobs -p); wait; cd /; rm -rf "$top"' EXIT
+trap 'exec 2>/dev/null; signal KILL ${pid[*]}; end_jobs; wait; cd /; rm -rf "$top"' EXIT
 unsure() { echo "COULD NOT TELL: $*"; exit 2; }
 prepare() { for n; do port=$((port + 1)); line[$n]="$n = { site = \"${n%-*}\", address = \"$ip:$port\", key = \"$(keel admin prepare $n)\", config.metrics = \"$ip:$((port + 1000))\" }"; done; }
 spec() {    # Prints cluster.toml for these servers. The sites are $sites.
@@ -11,7 +12,7 @@ spec() {    # Prints cluster.toml for these servers. The sites are $sites.
   echo '[servers]'; for n; do echo "${line[$n]}"; done
 }
 start() { for n; do keel serve "$top/$n" 2>>$n.log & pid[$n]=$!; done; }
-stop() { for n; do kill -9 ${pid[$n]}; wait ${pid[$n]}; unset "pid[$n]"; done 2>/dev/null; }
+stop() { for n; do signal KILL ${pid[$n]} && wait ${pid[$n]}; unset "pid[$n]"; done 2>/dev/null; }
 install_() { for n; do cp keel-servers/$n/{founding.keel,server.toml} $n/; start $n; done; }
 status() { keel status --full 100 "$@"; }
 well() { for _ in $(seq 20); do status >/dev/null 2>&1 && return; sleep 1; done; status; unsure "the cluster is not well"; }

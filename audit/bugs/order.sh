@@ -2,7 +2,7 @@
 # Sourced first by scripts that ask whether Keel commits `out` before `finished`, from the folder `up` to keel://demo/w.
 # shellcheck disable=SC1091
 source "$KEEL_REPO/audit/bugs/demo.sh" || exit 2
-trap 'jobs -p | xargs -r kill -9' EXIT
+trap end_jobs EXIT
 await() { for _ in $(seq 600); do grep -q "$1" feed && return; sleep 0.1; done; say 2 "cannot tell: $1 was never saved"; }
 start_watch() { keel sync --watch up keel://demo/w > /dev/null 2>&1 & }
 must mkdir up

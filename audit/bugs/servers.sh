@@ -1,5 +1,6 @@
 # Sourced by scripts that tamper with servers' disks or clocks, from a user's profile. It runs a cluster in a temporary folder.
 # SERVERS names the servers as SITE-NUMBER.
+source "$KEEL_REPO/audit/bugs/children.sh" || exit 2
 T=$(mktemp -d); cd "$T" || exit 2
 export KEEL_HOME=$T/user
 HOST=127.$((RANDOM % 200 + 20)).$((RANDOM % 250)).$((RANDOM % 250 + 1))
@@ -19,7 +20,7 @@ found() {
   admin init cluster.toml > init.log 2>&1 || { cat init.log; exit 2; }
   for s in $SERVERS; do cp keel-servers/"$s"/{founding.keel,server.toml} "$s"; done; }
 start() { for s; do keel serve "$T/$s" >> "$s.log" 2>&1 & PID[$s]=$!; disown; done; }
-alive() { kill -0 "${PID[$1]}" 2>/dev/null; }
-stop() { for s; do kill -9 "${PID[$s]}" 2>/dev/null; done; for s; do for _ in $(seq 100); do alive "$s" || break; sleep 0.1; done; unset "PID[$s]"; done; }
+alive() { is_child "${PID[$1]}"; }
+stop() { for s; do signal KILL "${PID[$s]}" 2>/dev/null; done; for s; do for _ in $(seq 100); do alive "$s" || break; sleep 0.1; done; unset "PID[$s]"; done; }
 login() { KEEL_HOME=$T/admin keel login keel-servers/founding.keel --site "$1" > login.log 2>&1 && admin invite una --yes >> login.log 2>&1 &&
   keel login una.invite >> login.log 2>&1 || { cat login.log; exit 2; }; }

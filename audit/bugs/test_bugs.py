@@ -49,9 +49,11 @@ class Script:
             # `timeout` ends the script even if this process is killed.
             command, began = [*wrapper, "timeout", "-k", "10", str(self.limit), self.path], time.monotonic()
             process = subprocess.Popen(command, cwd=folder, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
-            code = process.wait()
+            # Until it is reaped, no stranger can get its id, which is also its group's.
+            os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
+            code = process.wait()
             log.seek(0)
             return code, time.monotonic() - began, log.read().decode(errors="replace")
 

@@ -1,5 +1,6 @@
 """The Python half of two_sites.sh."""
 
+import atexit
 import os
 import subprocess
 import sys
@@ -19,14 +20,15 @@ def sh(command, who="user"):
     return done.returncode, done.stdout.strip()
 
 
+def start(command, **options):
+    """Starts a process that ends with this one."""
+    process = subprocess.Popen(command, stdout=subprocess.DEVNULL, **options)
+    atexit.register(process.kill)
+    return process
+
+
 def mount(at, who="user", *options, address="keel://lab", program="keel"):
-    process = subprocess.Popen(
-        [program, "mount", address, at, *options],
-        env=env(who),
-        stdout=subprocess.DEVNULL,
-        stderr=open("mount.log", "a"),
-    )
-    print(process.pid, file=open("pids", "a"))
+    process = start([program, "mount", address, at, *options], env=env(who), stderr=open("mount.log", "a"))
     for _ in range(600):
         if os.path.ismount(at):
             return process
@@ -36,4 +38,5 @@ def mount(at, who="user", *options, address="keel://lab", program="keel"):
 
 def verdict(shows):
     sys.stdout.flush()
+    atexit._run_exitfuncs()
     os._exit(11 if shows else 0)
