@@ -1,6 +1,6 @@
-# TL8: after Ctrl-C of `keel mv -r`, nobody can lock a file in that folder for a minute
+# TL8: after Ctrl-C of `keel mv -r`, nobody could lock a file in that folder for a minute
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -8,12 +8,16 @@ A model found it. A move of 8,000 files was interrupted, and `flock` on a file t
 
 ## Cause
 
-`Moving::run` ends its `FolderLease` ([LG4](LG4.md)) only after `run_steps` has returned. SIGINT ends the command first, so the lease has to lapse.
+`Moving::run` ended its `FolderLease` ([LG4](LG4.md)) only after `run_steps` had returned. SIGINT ended the command first, so the lease had to lapse.
 
 ## Fix
 
-None has been tried. The command should end the lease at SIGINT and SIGTERM.
+`keel mv` catches the signals that would end it. It drops the steps under way, ends the lease, and then dies of that signal, so a shell's loop ends as before. A second signal ends it at once. A step that arrives late is refused by its guard.
+
+## Cost
+
+One save between the signal and the end. After SIGKILL the lease still has to lapse.
 
 ## Tests
 
-`audit/bugs/TL8.sh`, which is expected to fail.
+`a_move_that_a_signal_ends_frees_its_folder`, in `cli/tests/cluster/mounted.rs`.

@@ -12,7 +12,8 @@ By reading, `adds_anothers_folder` in `execution/src/guests.rs` turns her marker
 
 ## Fix
 
-None has been tried.
+None. The marker's ring cannot see the rest of the folder, so it has two choices. If it accepts, an adder can set the mode of a folder whose other files all lie beyond the cut, which is the worse bug.
+If it refuses with an error, every instrument whose folder has been cut stops. Balancing cuts only between names that exist, so a new folder is cut only by `admin split --at`.
 
 ## Tests
 

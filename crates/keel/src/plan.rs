@@ -24,6 +24,7 @@ mod room;
 
 use keel_client::Recency;
 use keel_proof::Hash;
+use tokio_util::sync::CancellationToken;
 
 use crate::{Error, Project, Result, Shown};
 use moving::Moving;
@@ -42,6 +43,7 @@ pub struct Plan {
     project: Project,
     work: Work,
     rights: Rights,
+    stop: CancellationToken,
 }
 
 enum Work {
@@ -100,7 +102,7 @@ impl Plan {
     async fn of(project: Project, work: Work) -> Result<Self> {
         let rights = Box::pin(Rights::of(&project, work.names(), Recency::NEVER_BACKWARD));
         let rights = project.keel.remembering(rights).await?;
-        Ok(Self { project, work, rights })
+        Ok(Self { project, work, rights, stop: CancellationToken::new() })
     }
 
     /// All that it would do.
@@ -150,6 +152,13 @@ impl Plan {
         Ok(needs)
     }
 
+    /// Returns a call that cuts a move short. Its run then frees the folder, and fails. A run that is only dropped keeps
+    /// locks out of the folder until its [lease](crate::FolderLease) lapses.
+    pub fn move_stopper(&self) -> impl FnOnce() + use<> {
+        let stop = self.stop.clone();
+        move || stop.cancel()
+    }
+
     /// Changes nothing, and fails where a run now would. Each step that a run would begin is reported as not begun.
     pub async fn rehearse(self) -> Result<Report> {
         let not_begun = self.steps();
@@ -169,7 +178,7 @@ impl Plan {
         let project = &self.project;
         project.keel.recall()?;
         let mut report = match self.work {
-            Work::Move(moving) => Box::pin(moving.run(&self.rights, &count_one)).await?,
+            Work::Move(moving) => Box::pin(moving.run(&self.rights, &self.stop, &count_one)).await?,
             Work::Remove(removing) => Box::pin(removing.run(project, &self.rights, &count_one)).await?,
             Work::Restore(restoring) => Box::pin(restoring.run(project, &count_one)).await?,
         };

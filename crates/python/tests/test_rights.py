@@ -221,7 +221,7 @@ def test_w28_w29_a_right_allows_the_same_through_every_interface(kind, shape, tm
 def test_a_shared_folders_name_is_neither_given_up_nor_taken(fs, name):
     """PR1."""
     fs.pipe({f"{name}/all/paper/a": b"a", f"{name}/notes/b": b"b"})
-    run("keel", "link", "create", f"keel://{name}/all/paper/")
+    command("link", "create", f"keel://{name}/all/paper/")
     for folder in ["all", "all/paper"]:
         with pytest.raises(PermissionError, match="may read /all/paper/"):
             fs.mv(f"{name}/{folder}", f"{name}/old", recursive=True)

@@ -9,6 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Error as Cause, Kind, Lister, Pick, Recency};
 use keel_proof::limits::PATH_BYTES;
 use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
+use tokio_util::sync::CancellationToken;
 
 use super::needs::{Intent, Need};
 use super::report::{Action, Failure, Report, Step};
@@ -204,7 +205,12 @@ impl Moving {
     }
 
     /// After a failure no request begins. The other files stay where they are, and the next plan moves them.
-    pub async fn run(mut self: Box<Self>, rights: &Rights, count_one: &impl Fn()) -> Result<Report> {
+    pub async fn run(
+        mut self: Box<Self>,
+        rights: &Rights,
+        stop: &CancellationToken,
+        count_one: &impl Fn(),
+    ) -> Result<Report> {
         let mut lease = None;
         let ends = &mut self.ends;
         if let Some(folder) = &ends.folder {
@@ -214,14 +220,15 @@ impl Moving {
                 lease = ends.source.lease_to_move(folder).await.about("nothing was moved")?;
             }
         }
-        let report = match rights.end(&self.ends.source, self.names()).await {
-            Ok(()) => Ok(self.run_steps(count_one).await),
-            Err(error) => Err(error),
+        let steps = async {
+            rights.end(&self.ends.source, self.names()).await?;
+            Ok(self.run_steps(count_one).await)
         };
+        let report = stop.run_until_cancelled(steps).await;
         if let Some(lease) = lease {
             lease.end().await;
         }
-        report
+        report.unwrap_or_else(|| Err(Error::invalid("the move was stopped, perhaps midway; run it again")))
     }
 
     async fn run_steps(self: Box<Self>, count_one: &impl Fn()) -> Report {

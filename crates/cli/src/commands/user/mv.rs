@@ -9,6 +9,7 @@ use super::consent::Consent;
 use super::exit::note;
 use super::steps::Ends;
 use super::user_ctx::UserCtx;
+use crate::commands::stop::winding_up;
 
 /// Move a file or a folder within Keel.
 #[derive(clap::Args)]
@@ -61,7 +62,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         warn_unless_atomic(requests, copies);
     }
 
-    let report = run_plan(user_ctx, plan).await?;
+    let stopper = plan.plan().move_stopper();
+    let report = winding_up(run_plan(user_ctx, plan), stopper).await??;
     // The ring may have split meanwhile.
     let copied = report.done.iter().filter(|done| is_a_copy(&done.step)).count();
     if copies == 0 && copied > 0 && !user_ctx.json {
