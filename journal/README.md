@@ -32,6 +32,7 @@ Language models wrote every entry, and made every review and check that one repo
 **Members and keys**
 - [Formats that can change](formats-that-can-change.md): rulesets, and new fields in bytes that are signed for good
 - [Opening level 4](opening-level-4.md): pinning 0.3.0, and what its clients cannot verify
+- [A second reading of level 4](second-reading-of-level-4.md): each changed test and rule, and the promises that the manual narrowed
 - [One level for the cluster](one-level.md): upgrades site by site, room that old clients can skip, and one turn to stop
 - [A release that anyone can repeat](a-release-that-anyone-can-repeat.md): equal sums, the guided build that they cost, and alerts from one site
 - [Seats and recovery](seats-and-recovery.md): new members, with a quorum or without

@@ -36,7 +36,7 @@ The price is that [GS10](bugs/GS10.md), [GS7a](bugs/GS7a.md) and [OP53a](bugs/OP
 ## The roll with the real programs
 
 `cargo xtask long upgrade` now builds 0.3.0, and founds the cluster with it. In one run on a busy machine, eight sites went forward, back and forward, three of each eight by a power cut, and finished with every user on 0.3.0.
-None of two steady savers' 1,906 saves failed, and the longest took 0.55 s more than usual. The checker found no broken promise in 15,794 operations.
+None of two steady savers' 1,766 saves failed, and the longest took 0.55 s more than usual. The checker found no broken promise in 15,794 operations.
 
 ## The pinned blocks
 

@@ -1,6 +1,6 @@
 # BG3: a sync with long names appeared in steps, and did not say so
 
-**State:** fixed
+**State:** fixed in part. What is left is [BG3a](BG3a.md).
 
 **Found by:** a model, testing release 0.3.0.
 

@@ -1,6 +1,6 @@
 # DS2: a sync to the top of a split project was not one step, and did not say so
 
-**State:** fixed
+**State:** fixed in part. What is left is [DS2a](DS2a.md).
 
 **Found by:** a model, testing release 0.3.0.
 
@@ -18,7 +18,7 @@ It says so before it saves anything, and the manual's exception names the folder
 
 ## Cost
 
-The pass still takes turns, so what is left is [ND5a](ND5a.md). To end that here, a bundle would need a range of names in place of a folder, at a new level, and a rule for a split through that range.
+The pass still takes turns, so its order is that of [ND5a](ND5a.md). To end that here, a bundle would need a range of names in place of a folder, at a new level, and a rule for a split through that range.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # FP30: more clean-ups save a part of a failed program's file
 
-**State:** open, as a part of the known issues CL26c and CL57.
+**State:** not fixed, and now one of the manual's limits, with [CL26c](CL26c.md) and [CL57](CL57.md).
 
 ## How it showed
 

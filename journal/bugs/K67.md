@@ -1,6 +1,6 @@
 # K67: on starved machines, storms leave updates unanswered and reads failed
 
-**State:** open
+**State:** its tests pass now, but for that of [K70](K70.md), which is open
 
 This also covers K66 and K69 to K71, and says what was first run for [K68](K68.md), [K73](K73.md), [K75](K75.md) and [K76](K76.md). Nothing of the first sightings was kept, so each cause is that of the new runs.
 Those were made once each unless a count is given, with the development build, on 24 cores that others were using, at a load average of 80 to 185. They had the fix of K78a, and not yet that of [K40](K40.md).
@@ -61,7 +61,7 @@ Time.
 
 ## Tests
 
-These are in `sim/tests/trials.rs`. All four are expected to fail. They show each symptom under faults of its kind, and cannot show that the first sightings had the same cause.
+These are in `sim/tests/trials.rs`. Only K70's is still expected to fail. They show each symptom under faults of its kind, and cannot show that the first sightings had the same cause.
 
 - K66 and K67: `saves_are_answered_once_power_cuts_on_starved_processors_are_over`.
 - K69: `no_save_waits_out_a_pause_of_two_leaders_on_starved_processors`. It does not show a leader that is never replaced.

@@ -1,6 +1,6 @@
 # PR1: after a shared folder was renamed or deleted, its link and its guests read whatever next took its name
 
-**State:** fixed
+**State:** fixed in part. What is left is [PR1a](PR1a.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # PR2: renaming a large folder stopped at the quota, and left it in two places
 
-**State:** fixed
+**State:** fixed in part. What is left is [WB8](WB8.md).
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 One file for each bug that has been worked on: how it showed, its cause, the fix with its cost, and its tests. No bug's id has the same capital letters as a rule's. An id with a small letter at its end, such as B7a,
 was found while checking the fix of the bug before that letter, or is what that fix left. `cargo xtask bug-index` writes the lists below.
-[The known issues](../../docs/reference/known-issues.md) list all that is open, including bugs that nobody has worked on yet. [admitted.md](admitted.md) has the weaknesses that came with no reproduction.
+[The known issues](../../docs/reference/known-issues.md) list all that is open. [admitted.md](admitted.md) has the weaknesses that came with no reproduction.
 
 Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name some without the K, such as H2 for KH2. Later ids begin with two letters, which say where a model looked when it found the bug:
 
@@ -19,16 +19,31 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 | DV, GU, CU, SE, LR | devices and grants, guards, catching up, secondaries, and the rate |
 | LG, GV, LH, OU, MO, CK | later tries at leases, guests, links and copying one moment, and later storms |
 | WN, JA | the manual's warnings, and what this journal admitted |
+| AG, CN, AD, RG | in 0.3.0: the core, the clients and connectors, the operator's tools, and rights |
+| US, PR, XT, DS | in 0.3.0: a lab's daily work, other stores' public reports, outside formats, and the design |
+| BG, OV, MC, RD, FL | in 0.3.0: size, overload, many machines, a checked record, and tests that fail now and then |
+| LM | limits that had been worded after a failure |
+| TC, TL, TO | the first search after 0.3.0: the core, the clients, and the operator's tools |
+| UC, UP, UR, UF, UO | tries at the fixes since 0.3.0: the core, copies, rights, files, and operators |
 
 ## Open
 
+- [AD7](AD7.md): a server that is down during a `revoke` never keeps it
+- [AG3](AG3.md): a secondary that misses a split erases its cached content
+- [AG4](AG4.md): in a quiet ring with many projects, old versions outlast their limit
+- [BG1](BG1.md): a long listing always fails beside a job that syncs two files
+- [BG3a](BG3a.md): a sync of under 10,000 files with long names appears in steps
+- [BG6](BG6.md): a member that restarts after a split does not count for minutes
+- [CI1a](CI1a.md): while a bucket is being created, its owner gets `AccessDenied`
 - [CK1](CK1.md): beside a lying leader, `upgrade finish` fails after 90 s on an announcement
 - [CK2](CK2.md): after full disks and beside a liar, four rings save nothing for at least 5.5 s
 - [CL12c](CL12c.md): a confirmation by an owner who missed the lost entries forks the keyring
 - [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
 - [CL60](CL60.md): a sync from Keel conflicts with itself when it replaces hard links of one file
-- [CO42](CO42.md): `ok-to-stop` counts a member whose every second sync is slow
+- [CN4](CN4.md): Python's `put`, `get` and `cat` of a folder fail on a narrow link
+- [CO42a](CO42a.md): `ok-to-stop` counts a member whose content disk is slow
 - [CU3](CU3.md): one lost file keeps a project's erased versions
+- [DS2a](DS2a.md): a sync to the top of a split project appears in steps, though its files are in one ring
 - [FC12](FC12.md): an upload makes another program's `open` fail
 - [FE2a](FE2a.md): after a rename elsewhere in the mount, a new folder's rename needs twice its size in quota
 - [FG4](FG4.md): S3 tools do not remove a folder that was saved under umask 027
@@ -40,7 +55,10 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [GS7a](GS7a.md): a link of an upgraded cluster sees old deletes
 - [GS9](GS9.md): one changed log stops an instrument after a quiet day
 - [GS10](GS10.md): a link's holder could read the catalog
+- [GU4a](GU4a.md): `mkdir` in a mount fails with `ESTALE` if a folder on the way was just made again
 - [GU9](GU9.md): `sed -i` fails where a split cuts its folder
+- [GV1a](GV1a.md): an adder's sync can leave a database without its log, if a split parts them
+- [JA4](JA4.md): after a second recovery from a dropped handover, joiners need empty disks
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
 - [K26](K26.md): a member that copies slowly collects nothing
@@ -58,26 +76,54 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [KD7a](KD7a.md): content that travels with a read or an update can still be repeated on a slow link
 - [KH20d](KH20d.md): an owner with many keys can put off their removal from a split project's later rings
 - [KH21](KH21.md): a retried `DeleteBucket` removed a project that had been made since
+- [KR11](KR11.md): a project that is restored with one part erased cannot be removed
+- [KR12](KR12.md): a thief of the catalog's keys can close a recovered ring's projects
 - [KR63](KR63.md): a server kept its copy of a ring that it had left
 - [KR86](KR86.md): deleted names fill a quota
+- [KR88](KR88.md): a liar can stop balancing in a ring by a policy that was replaced
 - [LH3a](LH3a.md): the proof of a project's totals names an appointed owner
 - [LH3b](LH3b.md): a ring's watermarks name a removal that the catalog lost
 - [LH4a](LH4a.md): a drop box's outcome tells that a name had been deleted
 - [LK12](LK12.md): refused uploads spend a drop box's allowance
+- [MC1](MC1.md): five seconds of extra reads take a site down for 45 s or more
 - [MO4](MO4.md): a paused member stores bytes that were erased before it woke
 - [NC4](NC4.md): in Python, a `close` during an exception saves only at the end of the file's block
+- [NC8](NC8.md): appends that Python drops in a loop conflict with each other
 - [ND4](ND4.md): a file that the quota refused stays refused after it is made small
+- [ND5a](ND5a.md): between rings and on a disk, a marker can pass an output whose mode was set afterwards
+- [ND7](ND7.md): between rings and on a disk, a marker can pass an output of the same tick
 - [NO1](NO1.md): sites that were given up confirm saves again, on their own secondaries' word
 - [NO8a](NO8a.md): a file that was moved to other servers gets no fallback
 - [NR8](NR8.md): at a site that is cut off, someone else's project makes a member's list fail
 - [OP38c](OP38c.md): Python is not told that its save has removed the last recovery key
 - [OP53a](OP53a.md): a ring that kept a lost `rotate` took no order under its repetition
+- [OP57a](OP57a.md): while the catalog is down, a new server's address cannot be corrected
 - [OP61](OP61.md): a `rotate` leaves a server that was added in an outage unable to start
 - [OU2](OU2.md): an adder who may also read cannot sync a closed database
-- [OU3](OU3.md): a guest who has lost the right to write still replaces an owner's file
+- [OV1](OV1.md): a few milliseconds of jitter make reads take seconds, on links that have room
+- [OV2](OV2.md): on noisy hosts, saves are refused as too busy though the ring can carry them
+- [OV3](OV3.md): a gateway that was short of cores stays slow long after they are back
+- [OV4](OV4.md): a user who floods saves over 50 connections is not throttled
+- [PR1a](PR1a.md): a link outlives a folder that a sync has emptied
+- [PR3](PR3.md): a link's holder cannot `sync` again once a file has changed
+- [PR5](PR5.md): one long name stops every `sync` of its folder, and breaks its zip
 - [PU5a](PU5a.md): an S3 tool's own pattern passes over a link to a folder
 - [PU13](PU13.md): tools stop in a mount for want of a hard link
+- [RA2](RA2.md): a leader that works hard and ignores some saves gets them refused
+- [RD2](RD2.md): if a cut-off site's secondary crashes, its users can read nothing
+- [RD4](RD4.md): a few large uploads take a small primary past its memory
+- [SN2a](SN2a.md): some versions that S3 has undeleted are kept for too long
+- [SZ1a](SZ1a.md): some syncs still hold whole listings in memory
+- [SZ2a](SZ2a.md): an emptied member of a large, busy ring may not catch up
+- [TC2](TC2.md): on nearly full disks, a gateway's waiting uploads hold up its deletes
+- [TC3](TC3.md): after the others' power cut, a member that was briefly away copies a state
+- [TL9](TL9.md): an adder's folder of mode 700 comes back as 755 if a split runs through it
+- [TO7](TO7.md): after a repeated `rotate`, the catalog refuses `recover` if a ring that kept the lost one had split
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
+- [WB8](WB8.md): a deleted folder cannot be restored unless the quota has room for it twice
+- [WB11](WB11.md): restoring a folder brings back what had been deleted or renamed before
+- [WB15](WB15.md): sharing with a name that is nearly right says only that nobody is enrolled so
+- [WB16](WB16.md): small faults of the lab's site
 
 ## Fixed, no bug, or a limit
 
@@ -92,6 +138,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [AG1](AG1.md): after a recovery dropped a split, the catalog's members crashed over and over
 - [AG2](AG2.md): balancing split a small ring as too large
 - [AG5](AG5.md): `project rm --erase-files` erased a colleague's later save of the same size
+- [AG6](AG6.md): deleting many small files filled nearly full disks, and no member started again
 - [B1](B1.md): over 64 MiB of prepared blocks with no certificate stopped a ring for good
 - [B2](B2.md): a recovery from a handover dropped what the next epoch had saved
 - [B3](B3.md): a ring that was lost just at a handover was never recovered, though the leaver had it all
@@ -119,6 +166,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [B16](B16.md): a leader that stamped its headers two seconds early kept every joiner out
 - [B17](B17.md): a split soon after a move let the leaver delete the upper half
 - [B18](B18.md): a recovered catalog never started if its new members had seen one more certificate than the survivors
+- [BG2](BG2.md): after a large `mv -r`, every member said that it lacked content
+- [BG3](BG3.md): a sync with long names appeared in steps, and did not say so
+- [BG4](BG4.md): a file of over 4 TiB was sent before it was refused
 - [CI1](CI1.md): the model of S3 sometimes found answers that no order explains
 - [CI2](CI2.md): ten tests failed on a machine whose disk was over 85% full
 - [CI3](CI3.md): a save that fitted failed while an owner set a split project's quota again and again
@@ -217,6 +267,10 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CM17](CM17.md): with `--keep-versions`, a `restore --at` that was killed could never be completed
 - [CM18](CM18.md): `keel outcome` said "never" for a mistyped project
 - [CM19](CM19.md): a killed `mv -r --if-absent` to another project could not be finished
+- [CN1](CN1.md): a folder was never saved if one file took over six minutes to read
+- [CN2](CN2.md): copies of different files into one subfolder failed with a false conflict
+- [CN3](CN3.md): over 64 copies at once ended each other
+- [CN6](CN6.md): the servers dropped what an unfinished `sync` had uploaded
 - [CO1](CO1.md): a ring that had its quorum back saved nothing until one member had fetched all content
 - [CO2](CO2.md): after its link flapped, a site that was cut off could read nothing
 - [CO3](CO3.md): a reader whose right or version ended during a download was told that the bytes were lost
@@ -260,8 +314,11 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CO39](CO39.md): setting a version aside deleted the copy of the same bytes from another project
 - [CO40](CO40.md): a survivor that stopped while it set versions aside never finished
 - [CO41](CO41.md): a member that had copied a state freed nothing for an hour
+- [CO42](CO42.md): `ok-to-stop` counted a member whose every second sync was slow
 - [CU1](CU1.md): a member counted though a file of its map was gone
 - [CU2](CU2.md): a replay brought erased bytes to a member that never had them
+- [DS1](DS1.md): a retried `cp -r` saved a pipe as an empty file
+- [DS2](DS2.md): a sync to the top of a split project was not one step, and did not say so
 - [DS3](DS3.md): a marker was saved without its output, if that lay in a folder that could not be read
 - [DV1](DV1.md): `unshare` in a private project left the person's other device
 - [DV2](DV2.md): whoever may only add could not copy a database
@@ -804,6 +861,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [LM1](LM1.md): by default, every account at the provider could enrol
 - [LM2](LM2.md): `admin init` took a threshold of 1 for two administrators
 - [LM3](LM3.md): a restore could undo `private-by-default`
+- [LM4](LM4.md): a dropped Python file was judged by the clock
+- [LM5](LM5.md): in a mount's new folder, two sites could both hold an exclusive file
 - [LM6](LM6.md): a default cluster split a project for good, against its owners' setting
 - [LR1](LR1.md): a bulk delete said "not saved", and deleted
 - [LS1](LS1.md): `numpy.savetxt` could not write to a binary file
@@ -956,6 +1015,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OP59](OP59.md): `recover` took working rings back to the history of a lost `rotate`
 - [OP60](OP60.md): after a restore at new addresses, `recover` fenced the rings and stalled
 - [OU1](OU1.md): a guest's file is a symbolic link in an owner's s3fs-fuse mount
+- [OU3](OU3.md): a guest who had lost the right to write still replaced an owner's file
 - [PB1](PB1.md): a folder's time did not move with a colleague's new file
 - [PB2](PB2.md): an S3 delete of one file removed the folder that a mount had made
 - [PB3](PB3.md): `sync --delete` took a missing bind mount for deleted files
@@ -973,10 +1033,14 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PC14](PC14.md): after many changes of administrators, `rotate` failed half way and no server could be replaced
 - [PC15](PC15.md): three deletes of a watch waited for each other
 - [PC17](PC17.md): `device rm NAME` could not be run again
+- [PR1](PR1.md): after a shared folder was renamed or deleted, its link and its guests read whatever next took its name
+- [PR2](PR2.md): renaming a large folder stopped at the quota, and left it in two places
 - [PR4](PR4.md): a split folder's zip lacked a file that was moved during the download
 - [PR6](PR6.md): `keel serve` took settings that cannot work
 - [PR7](PR7.md): a range past the end of a file was answered with the whole file
 - [PR8](PR8.md): files from the site's zip had times that were wrong by the user's time zone
+- [PR9](PR9.md): an empty drop box said that a name was taken, of one that was too long
+- [PR10](PR10.md): `keel share` of one file reported success, and shared nothing
 - [PU1](PU1.md): another mount saw a job's marker before the output that was closed first
 - [PU1a](PU1a.md): after a power cut, a mount saved a marker whose output was lost
 - [PU2](PU2.md): after `gzip` in a mount, Keel deleted the source before it had the result
@@ -1009,6 +1073,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [RA1](RA1.md): an overloaded ring's leader changes every few seconds
 - [RC1](RC1.md): a follower that copied a state across a change of leader set its whole cache aside
 - [RC2](RC2.md): a folder that a member was killed in stayed `.unfinished` for good
+- [RD1](RD1.md): a split failed a move that was under way, as a conflict
+- [RD3](RD3.md): a member took the next epoch's honest leader for a cheat, and stopped voting
 - [RG1](RG1.md): a member who had been ended got back in at the lab's site
 - [RG2](RG2.md): whoever had invited a site was a stranger at the next one
 - [RG3](RG3.md): with a provider that follows the specification, everyone was named `user`
@@ -1054,11 +1120,19 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [SN10a](SN10a.md): a sweep dropped a restored version at once, if its own batch replaced the restoration
 - [SZ1](SZ1.md): a first sync takes gigabytes of memory
 - [SZ2](SZ2.md): a member that was away from a large, busy ring did not vote for minutes
+- [TC1](TC1.md): a dead server was not replaced while a job saved and renamed files
 - [TL1](TL1.md): `git clone` within a mount always failed
+- [TL2](TL2.md): `sync --checksum` of a large folder found a damaged file, and said nothing
+- [TL3](TL3.md): a sync of two changes went in several steps, and saved a marker without its output
 - [TL4](TL4.md): an archive that was unpacked in a mount left hard-linked files empty
+- [TL6](TL6.md): `sync --delete` kept a name that had just been removed
+- [TL8](TL8.md): after Ctrl-C of `keel mv -r`, nobody could lock a file in that folder for a minute
 - [TO1](TO1.md): `recover --key FILE` left every ring serving nobody
 - [TO2](TO2.md): `salvage` exported the files of a dropped split as the latest
+- [TO3](TO3.md): what was erased came back with a restore, and nobody was told
+- [TO4](TO4.md): a project whose founding a ring had lost refused its own owner
 - [TO5](TO5.md): `salvage` knew a restored project by a name that it no longer had
+- [TO6](TO6.md): one owner's `accept-loss` silently defeated another's
 - [TR1](TR1.md): after a recovery and a rotation, only the retired administrators' invitations worked
 - [TR2](TR2.md): `project restore` brought back a stranger's project, and bound the name to it
 - [TR2a](TR2a.md): `project restore` accepted a private project's new name on the catalog's word
@@ -1077,8 +1151,13 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [UP4](UP4.md): `remove` went by a stale denial
 - [UP5](UP5.md): the collector deleted a live version's chunks while its index was away
 - [UP6](UP6.md): the upgrade page failed a new operator
+- [US1](US1.md): a watch never sent a growing HDF5 or WAV file, and did not name it
+- [US2](US2.md): the changelog offered `--keep-going` to a watch, which refused it
+- [US3](US3.md): `--every` no longer limited a watch's versions
+- [US4](US4.md): a watch went on asking for `keel project accept` after that had been run
 - [US5](US5.md): when a watch started, a status file could arrive before the output that it named
 - [US6](US6.md): a watch saved a SQLite database beside its old log
+- [US7](US7.md): a disk that was full for a few seconds ended a watch
 - [WB1](WB1.md): after one unrelated upload, the web site replaced a colleague's newer save
 - [WB2](WB2.md): the web site could not show a snapshot without a quorum
 - [WB3](WB3.md): Delete on a stale page deleted a file of another project of that name
@@ -1086,8 +1165,11 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [WB5](WB5.md): the site replaced a colleague's new version after a question that did not name her
 - [WB6](WB6.md): Delete this folder deleted a version that was saved after the folder was shown
 - [WB7](WB7.md): Share lowered a right with no question
+- [WB9](WB9.md): a rename merged a private folder into a shared one, unasked
 - [WB10](WB10.md): a stale page's move hid a colleague's save
 - [WB12](WB12.md): the page of devices had no way to end a lost browser
+- [WB13](WB13.md): a rename to a name that was taken said only that something had got there first
+- [WB14](WB14.md): a drop box's page went on showing the room that it had at first
 - [WN1](WN1.md): an editor's save replaced a version that the mount had never opened
 - [WN1a](WN1a.md): an editor that had only written a file replaced a colleague's later version
 - [WN2](WN2.md): the next sync made the deletes that a watch had held back
