@@ -11,7 +11,7 @@ use futures_util::future::{join, join_all};
 use keel_client::{Pick, Recency, User};
 use keel_proof::balance::{Change, Decision, Policy, Status};
 use keel_proof::catalog::{Record, decision_key, in_runs, policy_order_key};
-use keel_proof::{Command, Directory, Epoch, Op, Order, ProvenOrder, RingId, Ruleset, Time};
+use keel_proof::{Command, Directory, Epoch, Op, Order, ProvenOrder, RingId, Time};
 use keel_wire::admin::Instruction;
 
 use super::news::News;
@@ -59,8 +59,7 @@ impl Balancer {
     /// The time from the start of one round to that of the next.
     pub fn spacing(&self, policy: &Policy) -> Duration {
         let (period, operator) = (policy.limits.period(), &self.operator);
-        let takes_brisk_reports = operator.user().client().committee(RingId::CATALOG).ruleset >= Ruleset::V3;
-        if takes_brisk_reports && operator.transport.now().since(self.last_decided) < period * BRISK_PERIODS {
+        if operator.transport.now().since(self.last_decided) < period * BRISK_PERIODS {
             return policy.limits.brisk_period();
         }
         usual_spacing(policy, &operator.directory)

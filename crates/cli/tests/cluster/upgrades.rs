@@ -296,6 +296,19 @@ fn a_certificate_of_an_unknown_format_is_not_called_a_forgery() {
     }
 }
 
+#[test]
+fn a_profile_that_knows_only_the_first_rules_still_guards_its_first_save() {
+    let mut archive = Archive::unpack(RELEASES[0]);
+    archive.start();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let profile = keel_client::Profile::open(archive.folder.path().join("profiles/vera")).unwrap();
+        let vera = profile.connect().unwrap().keeping_a_tree();
+        let key = keel_proof::Key::new(vera.client().project("reef").await.unwrap().id, "notes/below");
+        let saved = vera.save(&key, "x".into(), keel_proof::Condition::Always).await;
+        assert!(matches!(saved, Err(keel_client::Error::InTheWay { .. })), "{saved:?}");
+    });
+}
+
 /// Waits for both halves of the split project, and the catalog. Their certificates stay in the format that 0.3.0 reads.
 fn await_rules(archive: &Archive, ruleset: Ruleset) {
     for line in ["certificate export keel://reef/notes new", "certificate export keel://reef/deleted new"] {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keel_proof::bundle::{Bundled, bundle_id};
 use keel_proof::publication::Publish;
-use keel_proof::{Key, Op, Ruleset};
+use keel_proof::{Key, Op};
 
 use super::{Mode, User};
 use crate::{Error, SignedUpdate};
@@ -16,14 +16,13 @@ pub struct Bundle {
 }
 
 impl User {
-    /// A new bundle of changes in this folder. Nothing is sent. `None` unless one ring holds all of the folder and takes
-    /// bundles, as far as this client knows.
+    /// A new bundle of changes in this folder. Nothing is sent. `None` unless one ring holds all of the folder, as far
+    /// as this client knows.
     pub fn bundle(&self, folder: &Key) -> Option<Bundle> {
         let fits = self.client.driver().cluster_view(|cluster_view| {
-            cluster_view.ring_of(folder).is_ok_and(|ring| {
-                let committee = cluster_view.committee(ring);
-                committee.ruleset >= Ruleset::V3 && committee.range.has_all_below(folder)
-            })
+            cluster_view
+                .ring_of(folder)
+                .is_ok_and(|ring| cluster_view.committee(ring).range.has_all_below(folder))
         });
         if !fits || self.mode.is_some() {
             return None;

@@ -1,7 +1,7 @@
 //! Deleting many files of one ring in one request (rule X11).
 
 use keel_proof::limits::{DELETED_FILES, ENTRY_BYTES, PATH_BYTES};
-use keel_proof::{Deletion, Key, Op, Outcome, ProjectId, Ruleset};
+use keel_proof::{Deletion, Key, Op, Outcome, ProjectId};
 
 use super::{Client, User};
 use crate::{Certified, Error};
@@ -23,7 +23,7 @@ impl Client {
             bytes += path.len() + FIXED_BYTES;
             bytes <= DELETION_BYTES && committee.range.contains(&Key::new(project, *path))
         };
-        if committee.ruleset < Ruleset::V3 { 0 } else { paths.take_while(fits).count() }
+        paths.take_while(fits).count()
     }
 }
 

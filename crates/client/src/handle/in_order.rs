@@ -6,7 +6,7 @@
 use std::pin::pin;
 
 use futures_util::FutureExt;
-use keel_proof::{Key, Outcome, Ruleset};
+use keel_proof::{Key, Outcome};
 
 use super::{Client, User};
 use crate::{Certified, Error, SignedUpdate};
@@ -15,10 +15,7 @@ impl Client {
     /// Whether a change of `later` can name one of `earlier`, as far as this client knows. If not, it must wait for that.
     pub fn can_follow(&self, earlier: &Key, later: &Key) -> bool {
         self.driver().cluster_view(|cluster_view| {
-            cluster_view.ring_of(later).is_ok_and(|ring| {
-                let committee = cluster_view.committee(ring);
-                committee.ruleset >= Ruleset::V3 && committee.range.contains(earlier)
-            })
+            cluster_view.ring_of(later).is_ok_and(|ring| cluster_view.committee(ring).range.contains(earlier))
         })
     }
 }
@@ -30,6 +27,7 @@ impl User {
         signed_update: &SignedUpdate,
         next: impl FnOnce(),
     ) -> Result<Certified<Outcome>, Error> {
+        self.await_rules_for(signed_update).await?;
         self.require_name_for(signed_update).await?;
         let mut outcome = pin!(self.submit(signed_update));
         if let Some(failure) = outcome.as_mut().now_or_never() {

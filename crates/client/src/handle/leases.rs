@@ -12,10 +12,10 @@ impl User {
         Self { holder: Some(holder), ..self }
     }
 
-    pub(super) fn with_own_holder(&self, key: &Key, op: Op) -> Op {
+    pub(super) fn with_own_holder(&self, op: Op) -> Op {
         let minds_leases = matches!(op, Op::Provided(_)) || matches!(op.plain(), Op::Move(_));
         match self.holder {
-            Some(holder) if minds_leases && self.client.checks_guards(key) => op.by_holder(holder),
+            Some(holder) if minds_leases => op.by_holder(holder),
             _ => op,
         }
     }
@@ -35,9 +35,6 @@ impl User {
 
     /// The leases of this path that have not lapsed, an exclusive one first. Of very many, it gives only some.
     pub async fn leases(&self, key: &Key, recency: Recency) -> Result<Vec<Lease>, Error> {
-        if !self.client.checks_guards(key) {
-            return Ok(Vec::new());
-        }
         let (reading, provenance) = self.ask(key, Query::Leases(key.clone()), None, recency).await?;
         let Found::Leases(mut leases, timeline) = reading.found else {
             unreachable!("leases were looked up")

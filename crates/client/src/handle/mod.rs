@@ -18,6 +18,7 @@ mod ended_rights;
 mod erasures;
 mod exposure;
 pub(crate) mod feed;
+mod first_level;
 mod grants;
 mod groups;
 mod in_order;

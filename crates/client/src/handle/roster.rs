@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::catalog::{DEVICES, Record, USERS};
-use keel_proof::{Document, Era, Key, ProjectId, PublicKey, RingId, Ruleset};
+use keel_proof::{Document, Era, Key, ProjectId, PublicKey, RingId};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
@@ -96,7 +96,7 @@ impl User {
     /// The catalog's records in this folder, by path. Invitations that have ended may be left out.
     pub(super) async fn roster(&self, folder: &str, recency: Recency) -> Result<Vec<Record>, Error> {
         let catalog = self.client.committee(RingId::CATALOG);
-        let can_follow = recency == Recency::Fresh && catalog.ruleset > Ruleset::V0;
+        let can_follow = recency == Recency::Fresh;
         let Some(profile) = self.client.0.roster_folder.get().filter(|_| can_follow) else {
             return Ok(self.records_under(folder.into(), recency).await?.all().cloned().collect());
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_proof::catalog::{Fact, announcement_key, project_key, ring_key};
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
 use keel_proof::{Answer, Attested, Blob, Epoch, EpochChain, Founding, Invalid, Key, Op, Outcome, Request};
-use keel_proof::{Header, Ruleset, SaveProof, Time, VersionNumber};
+use keel_proof::{SaveProof, Time, VersionNumber};
 use tokio::time::{Instant, sleep};
 
 use super::propagation::PAUSE;
@@ -91,16 +91,15 @@ impl User {
         Ok((update.request().clone(), outcome))
     }
 
-    /// The ring's time, since a reader needs no right clock. A ring that has just started may be about to raise its rules,
-    /// and its header may be from before it stopped.
+    /// The ring's time, since a reader needs no right clock. If a ring has just started, its header may be from before it stopped.
     async fn time_to_attest(&self, key: &Key) -> Result<Time, Error> {
         let (until, mut first) = (Instant::now() + self.patience.unwrap_or(UPDATE_PATIENCE), None);
         loop {
             let ledger = self.ledger_at(key, Recency::Fresh).await?;
-            let Header { time, ruleset, .. } = ledger.certificate.header;
+            let time = ledger.certificate.header.time;
             let is_present =
                 *first.get_or_insert(time) != time || keel_net::now().since(time) < REQUEST_LIFETIME / 8;
-            if is_present && ruleset >= Ruleset::V2 || Instant::now() >= until {
+            if is_present || Instant::now() >= until {
                 return Ok(time);
             }
             sleep(PAUSE).await;

@@ -36,14 +36,6 @@ impl Tree {
 }
 
 impl Client {
-    /// Whether this key's ring checks guards, as far as this client knows. Just after an upgrade it does not yet.
-    pub fn checks_guards(&self, key: &Key) -> bool {
-        self.driver().cluster_view(|cluster_view| {
-            let ring = cluster_view.ring_of(key).ok();
-            ring.is_none_or(|ring| cluster_view.committee(ring).ruleset >= Ruleset::V3)
-        })
-    }
-
     /// The earliest rules among the rings that have paths with this prefix, as far as this client knows.
     pub fn least_rules_below(&self, prefix: &Key) -> Result<Ruleset, Error> {
         let mut least = Ruleset::NEWEST;
@@ -95,9 +87,6 @@ impl User {
         else {
             return op;
         };
-        if !self.client.checks_guards(key) {
-            return op;
-        }
         let pairs = tree.pairs_in(op.made_paths(key));
         op.with_names(Names::Tree).keeping_pairs(pairs)
     }

@@ -157,6 +157,7 @@ impl User {
         &self,
         signed_update: &SignedUpdate,
     ) -> Result<Certified<Outcome>, Error> {
+        self.await_rules_for(signed_update).await?;
         self.require_name_for(signed_update).await?;
         let key = &signed_update.request().key;
         if let (Some(Mode::Staging(_, sent)), Op::Stage(_)) =
@@ -191,7 +192,7 @@ impl User {
 
     pub(super) fn sign(&self, key: Key, op: Op, bytes: Blob) -> Result<SignedUpdate, Error> {
         let op = match self.mode.as_deref() {
-            None => self.with_own_names(&key, self.with_own_holder(&key, op)),
+            None => self.with_own_names(&key, self.with_own_holder(op)),
             Some(Mode::Earlier(..)) => return Err(Error::ReadOnly),
             Some(Mode::Staging(publication, _)) => super::publication::staged(*publication, op)?,
             Some(Mode::Bundling { nonce, folder_bytes }) => {

@@ -31,7 +31,7 @@ impl Project {
         let folder = Key::new(self.id(), format!("{path}/"));
         let user = &self.keel.user;
         let guess = first_in(user, folder, Recency::NEVER_BACKWARD).await;
-        if matches!(guess, Ok(None)) && user.client().checks_guards(&Key::new(self.id(), path)) {
+        if matches!(guess, Ok(None)) {
             return Ok(false);
         }
         self.is_only_a_folder(path).await

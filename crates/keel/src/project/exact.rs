@@ -466,9 +466,7 @@ impl Exact {
 
     /// Whether an update of this path can have these guards, as far as is known here.
     pub fn can_guard(&self, path: &str, guards: &[Guard]) -> bool {
-        guards_fit(guards)
-            && guards.iter().all(|guard| self.share_a_ring(path, guard.path()))
-            && self.project.keel.user.client().checks_guards(&Key::new(self.project.record.id, path))
+        guards_fit(guards) && guards.iter().all(|guard| self.share_a_ring(path, guard.path()))
     }
 
     /// Moves files that [fit in one request](Self::moved_together). It is a conflict unless the guards hold, and no file

@@ -153,7 +153,7 @@ impl Project {
         let (user, key) = (&self.keel.user, self.key(path)?);
         let guards = self.folder_guards(path).await?;
         let mut delete = Op::Delete { condition: Condition::Version(version) }.provided(guards);
-        if !path.ends_with('/') && user.client().checks_guards(&key) {
+        if !path.ends_with('/') {
             delete = delete.provided(vec![Guard::Unleased(path.into())]);
         }
         Saved::of(user.submit(&user.prepare(key, delete)?).await?)

@@ -93,7 +93,7 @@ pub async fn complete_multipart_upload(
             attempt,
         };
         // The ring checks a lone part itself. Any refusal may be due to a stale read, though.
-        if named.len() == 1 && bucket.checks_parts(&key) {
+        if named.len() == 1 {
             match Box::pin(completion.apply(Recency::NEVER_BACKWARD, &mut own)).await {
                 Err(failure) if failure.is_final() => {}
                 result => return result,

@@ -8,7 +8,7 @@ use keel_proof::call::{Action, Effect};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::upload::{PartsPage, UploadId};
-use keel_proof::{Key, PublicKey, Refusal, RequestId, Ruleset, Time, Version};
+use keel_proof::{Key, PublicKey, Refusal, RequestId, Time, Version};
 use s3s::dto::ChecksumType;
 
 use super::attempt::cancelled;
@@ -145,12 +145,6 @@ impl Bucket<'_> {
             (next, recency) = (page.next, Recency::NEVER_BACKWARD);
         }
         Ok(parts)
-    }
-
-    /// Whether this key's ring can check a part itself, as it completes an upload.
-    pub fn checks_parts(&self, key: &Key) -> bool {
-        let client = self.user.client();
-        client.ring_of(key).is_ok_and(|ring| client.committee(ring).ruleset >= Ruleset::V1)
     }
 
     /// Saves a part whose content is staged. Call it within [`Self::once`].

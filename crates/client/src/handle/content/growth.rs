@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use keel_proof::content::{CommonStart, Content, Need};
-use keel_proof::{Blob, Hash, Key, Ruleset};
+use keel_proof::{Blob, Hash, Key};
 
 use crate::private::encoder::Outgoing;
 use crate::{Error, Pick, Recency, User};
@@ -43,8 +43,7 @@ impl User {
             Ok(_) | Err(Error::Denied) => return Ok(None),
             Err(error) => return Err(error),
         };
-        let counts_once = latest.certificate.header.ruleset >= Ruleset::V1;
-        Ok(latest.value.and_then(|latest| latest.content).filter(|old| counts_once && old.depth > 0))
+        Ok(latest.value.and_then(|latest| latest.content).filter(|old| old.depth > 0))
     }
 
     /// `None` if `new` does not begin as the file's latest version does.

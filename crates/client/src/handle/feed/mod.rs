@@ -14,7 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::state::{FeedPage, FeedQuery, Mark, Position};
-use keel_proof::{Found, Height, Invalid, Key, KeyRange, ProjectId, Query, Ruleset, Version};
+use keel_proof::{Found, Height, Key, KeyRange, ProjectId, Query, Version};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::User;
@@ -310,13 +310,9 @@ fn keep_vigil(user: User, prefix: &Key, cursor: &Cursor) -> BoxFuture<'static, V
 }
 
 async fn ask(user: &User, query: FeedQuery, recency: Recency) -> Result<Certified<FeedPage>, Error> {
+    // Versions that are made under the first ruleset have no height.
+    user.await_first_level(&query.key()).await?;
     let (reading, provenance) = user.ask(&query.key(), Query::Feed(query.into()), None, recency).await?;
-    // Versions that are made under those rules have no height.
-    if provenance.certificate.header.ruleset == Ruleset::V0 {
-        return Err(Error::Invalid(Invalid::Malformed(
-            "the ring has no feed until its servers are upgraded",
-        )));
-    }
     let Found::Feed(page) = reading.found else { unreachable!("changes were looked up") };
     Ok(provenance.with(page))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::catalog::Project;
-use keel_proof::{Blob, Era, Op, Outcome, ProjectId, PublicKey, Refusal, Right, Ruleset, Time};
+use keel_proof::{Blob, Era, Key, Op, Outcome, ProjectId, PublicKey, Refusal, Right, Time};
 
 use super::keys::{LEASE, Log};
 use crate::handle::PlaceOfRight;
@@ -105,10 +105,11 @@ impl User {
         grants: &[Grant],
         added_keys: Option<AddedKeys>,
     ) -> Result<Certified<Outcome>, Error> {
+        // Under an earlier ruleset, no entry would keep a note from undoing a later decision.
+        self.await_first_level(&Key::new(project, "")).await?;
         let (decided, is_new_key) = self.decide_holders(project, grants, added_keys).await?;
         let header = &decided.certificate.header;
-        // Under an earlier ruleset, no entry would keep a note from undoing a later decision.
-        let is_noted = decided.value.is_applied() && header.ruleset >= Ruleset::V3;
+        let is_noted = decided.value.is_applied();
         let kept = grants.iter().filter(|(_, right)| is_noted && *right >= Some(Right::Read));
         let noted = self.note_rights(PlaceOfRight::Project(project), kept.copied().collect(), header).await;
         self.await_decision(project, &decided).await?;
