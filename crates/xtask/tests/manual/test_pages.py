@@ -16,7 +16,7 @@ PAGES = ["README.md", *sorted(str(page.relative_to(ROOT)) for page in ROOT.glob(
 FOR_DEVELOPERS = ("docs/inside/", "docs/understand/", "docs/protocol.md")
 BLOCK = re.compile(r"^(?:<!-- ([^\n]*) -->\n)?```sh\n(.*?)^```", re.DOTALL | re.MULTILINE)
 # A command line in a block or a sentence. A citation's first line only looks like one.
-COMMAND = re.compile(r"(?:^ *|`|[|$] |-u keel )(keel(?:-lab)? (?!citation 2)(?:(?! -- )[^`\n#|;&)])*)", re.MULTILINE)
+COMMAND = re.compile(r"(?:^ *|`|[|$] |-u keel )(keel(?:-lab)? (?!citation \d)(?:(?! -- )[^`\n#|;&)])*)", re.MULTILINE)
 
 # A page has its own ports and an empty disk, and its processes and mounts end with it.
 NAMESPACES = "unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc".split()
