@@ -42,7 +42,9 @@ impl Update {
             ctx.cluster_view.has_waited_for_a_rate = true;
         }
         self.stop_the_clock(ctx);
-        self.next_try = now + GATEWAY_WAITS;
+        // The rate may have lapsed only for a moment, and then must not cost it a whole second more.
+        let is_overdue = ctx.cluster_view.is_gateway && now.since(self.asked) >= GATEWAY_WAITS;
+        self.next_try = now + if is_overdue { GATEWAY_WAITS / 3 } else { GATEWAY_WAITS };
         None
     }
 
