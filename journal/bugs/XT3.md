@@ -23,7 +23,7 @@ A model unpacked a zip with files of 4.16 and 4.7 GB by Info-ZIP, Python, a stre
 
 ## Cost
 
-Five bytes in 64 KiB. A name with a colon or a backslash is not marked as UTF-8, since the crate would rewrite it. Its bytes are right, but Python's `zipfile` shows its other letters wrongly.
+Five bytes in 64 KiB. See also [UF6](UF6.md).
 
 ## Tests
 

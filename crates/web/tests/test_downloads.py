@@ -40,6 +40,17 @@ def test_a_zip_unpacks_whole_and_at_the_right_times(cluster, tmp_path, tool):
     assert not any(it.flag_bits & 8 and it.compress_type == zipfile.ZIP_STORED for it in entries)
 
 
+def test_a_zip_has_the_right_letters_beside_a_colon(cluster, tmp_path):
+    """UF6."""
+    (tmp_path / "12:30 é").mkdir()
+    (tmp_path / "12:30 é/5 µm.csv").write_text("42")
+    (tmp_path / "Größe").write_text("7")
+    cluster.keel("sync", tmp_path, "keel://demo/letters")
+    archive = zipfile.ZipFile(io.BytesIO(open_link(cluster, "demo/letters/", "?zip").read()))
+    files = {name: archive.read(name) for name in archive.namelist() if not name.endswith("/")}
+    assert files == {"letters/12:30 é/5 µm.csv": b"42", "letters/Größe": b"7"}
+
+
 def test_a_zip_of_several_rings_has_what_was_there_before_its_first_byte(cluster, tmp_path):
     """PR4."""
     for folder in ["final", "todo"]:

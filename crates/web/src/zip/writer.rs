@@ -20,6 +20,9 @@ use tokio::io::DuplexStream;
 const BLOCK_BYTES: u64 = u16::MAX as u64;
 const BLOCK_HEADER_BYTES: u64 = 5;
 
+/// Bit 11 of an entry's flags, as a bit of their second byte.
+const UTF8: u8 = 0x08;
+
 /// If it is dropped before [`Self::finish`], no index is sent, so a part of a folder cannot pass for the whole.
 pub struct Writer {
     zip: ZipArchiveWriter<Unsent>,
@@ -60,6 +63,7 @@ impl Writer {
             Header::LOCAL,
         );
         folder.and_then(|folder| folder.create()).map_err(io::Error::other)?;
+        self.unsent.mark_entry_as_utf8();
         self.unsent.send(&mut self.sink).await
     }
 
@@ -80,6 +84,7 @@ impl Writer {
             file = file.and_then(|file| file.extra_field(ExtraFieldId::ZIP64, &[0; 16], Header::LOCAL));
         }
         let (stored, checksum) = file.and_then(|file| file.start()).map_err(io::Error::other)?;
+        self.unsent.mark_entry_as_utf8();
         let mut content = checksum.wrap(Blocks::begin(stored, size)?);
         let mut pieces = pin!(pieces);
         while let Some(piece) = pieces.try_next().await.map_err(io::Error::other)? {
@@ -95,18 +100,16 @@ impl Writer {
 
     pub async fn finish(mut self) -> io::Result<()> {
         self.zip.finish().map_err(io::Error::other)?;
+        self.unsent.mark_index_as_utf8();
         self.unsent.send(&mut self.sink).await
     }
 }
 
 impl<'a> Entry<'a> {
-    /// ⚠ The library marks a name as UTF-8 only if it may rewrite it, and it cuts a name at a colon or splits it at a backslash.
+    /// ⚠ Given text, the library would cut it at a colon and split it at a backslash. Given bytes, it does not mark them as
+    /// UTF-8, so [`Unsent`] does.
     fn path(&self) -> EntryPath<'a> {
-        if self.name.contains([':', '\\']) {
-            EntryPath::verbatim(self.name.as_bytes())
-        } else {
-            self.name.into()
-        }
+        EntryPath::verbatim(self.name.as_bytes())
     }
 
     fn time(&self) -> UtcDateTime {
@@ -157,6 +160,22 @@ impl<W: Write> Write for Blocks<W> {
 }
 
 impl Unsent {
+    /// It must begin with an entry's header (APPNOTE 4.3.7).
+    fn mark_entry_as_utf8(&self) {
+        self.0.lock()[7] |= UTF8;
+    }
+
+    /// It must begin with the index (APPNOTE 4.3.12).
+    fn mark_index_as_utf8(&self) {
+        let mut bytes = self.0.lock();
+        let mut rest = &mut bytes[..];
+        while rest.starts_with(b"PK\x01\x02") {
+            rest[9] |= UTF8;
+            let lengths = [28, 30, 32].map(|at| usize::from(u16::from_le_bytes([rest[at], rest[at + 1]])));
+            rest = &mut rest[46 + lengths.iter().sum::<usize>()..];
+        }
+    }
+
     async fn send(&self, sink: &mut DuplexStream) -> io::Result<()> {
         let bytes = std::mem::take(&mut *self.0.lock());
         tokio::io::AsyncWriteExt::write_all(sink, &bytes).await
