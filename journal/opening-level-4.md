@@ -42,3 +42,14 @@ None of two steady savers' 1,766 saves failed, and the longest took 0.55 s more 
 
 0.3.0's own tests of execution ran with one added line, which wrote each finished block to a file. The same build then replayed them from the founding document, and left out those whose state a test had set by hand.
 They cover only what those tests did. None has an adder's folder or a lease of the top, so each gate also has a test at both levels.
+
+## The clients' paths below level 3
+
+Eleven branches of the clients served rings below the first level. They ran for seconds in a cluster's life, but also whenever a profile's view of a ring was old, and then a save went without its guards.
+They are deleted. `User::await_first_level` reads afresh until the ring is known to be there. An update waits only if the known rules lack its operation, so the orders that give a ring its quorum back never do.
+`a_profile_that_knows_only_the_first_rules_still_guards_its_first_save` shows it on the archive of 0.1.0.
+
+## One difference that is not behind the level
+
+Under ruleset 3, a hand-made `Guard::Unleased("")` in a project with a lease makes 0.3.0 read the count of leases as a lease, and fail to execute the block. This release applies the update. No client sends that, and no block that 0.3.0 certified can hold it.
+To refuse the guard below level 4 would be worse: in a project with no lease 0.3.0 applies it, so such a block may exist, and would then not replay. This comes from reading.

@@ -12,9 +12,9 @@ A moved or restored file counts again while its old version is kept, and only th
 
 ## Fix
 
-A plan of several steps first adds up their bytes and records, by rule W19, and is refused whole if they cannot fit.
+A plan of several steps first adds up their bytes and records, by rule W19, and is refused whole if they cannot fit. [UF1](UF1.md), [UF5](UF5.md) and [UF8](UF8.md) made that sum right.
 
-**What is left.** The bytes still count twice, so such a folder cannot be renamed or restored without a higher quota. To count them once takes a new level. The check holds no room, so another writer can still use it up meanwhile. Under a limit on the number of versions the check assumes that all old ones may go, since it cannot tell which will. Python's `mv` has no such check.
+**What is left.** The bytes still count twice, so such a folder cannot be renamed or restored without a higher quota. To count them once takes a new level. The check holds no room, so another writer can still use it up meanwhile. Python's `mv` has no such check.
 
 ## Cost
 

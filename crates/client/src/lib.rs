@@ -38,7 +38,7 @@ pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User,
 pub use handle::{Bundle, ListedSnapshot, Publication, Readable, TakenSnapshot, name_at, split_name};
 pub use handle::{Ending, Erased, Erasure, Person, guards_fit, moves_that_fit};
 pub use leases::{MOUNT_LABEL, is_lease, is_named_like_a_lease};
-pub use private::{Fingerprint, Holder, PrivacyError, Role};
+pub use private::{Fingerprint, Holder, Overhead, PrivacyError, Role};
 pub use profile::{HOME_VARIABLE, Profile};
 pub use text::{folded_name, is_plain_path, printable, tidy_name};
 pub use ticket::Ticket;

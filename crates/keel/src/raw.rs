@@ -33,7 +33,7 @@ use crate::next_files::NextFiles;
 use crate::read_ahead::{Places, Source};
 pub use crate::saving::save_staged;
 use crate::{Entry, Reader};
-pub use databases::{DUCKDB_LOGS, SQLITE_LOGS, database_of};
+pub use databases::{DUCKDB_LOGS, HEADER_BYTES, SQLITE_LOGS, database_of, logs_by_header};
 pub use jobs::run_jobs;
 pub use memberships::require_all_rings;
 

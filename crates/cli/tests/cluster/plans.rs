@@ -145,3 +145,78 @@ fn a_move_or_a_restore_that_cannot_fit_in_the_quota_does_not_begin() {
          keel mv -r keel://q/old keel://q/new",
     );
 }
+
+/// Leaves so many bytes of a project's quota free.
+const LEAVE: &str = r#"leave() {
+    used=$(keel --json project show $1 | sed 's/.*"used_bytes":\([0-9]*\).*/\1/'); keel project set $1 --yes --quota $((used + $2))B
+}"#;
+
+#[test]
+fn a_plan_counts_the_deletes_that_it_makes_old() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (1000..2000).for_each(|number| shell.write(&format!("d/f{number}"), "x"));
+    shell
+        .script(&format!("{LEAVE}; keel cp -r d keel://demo/a; keel rm -r keel://demo/a; leave demo 300000"));
+    shell.fails("restore -r keel://demo/a", 6, "so nothing was changed");
+    shell.script(&format!("{LEAVE}; leave demo 450000; keel restore -r keel://demo/a"));
+}
+
+#[test]
+fn a_plan_counts_on_only_those_versions_going_that_it_pushes_out() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (0..300).for_each(|number| shell.write(&format!("d/{number}"), [0; 10_000]));
+    shell.script(&format!(
+        "{LEAVE}; for p in p q; do keel project create $p; keel cp -r d keel://$p/x; done
+         keel project set p --yes --keep-versions 1; keel project set q --yes --keep-versions 0
+         for _ in 1 2; do head -c 3000000 /dev/urandom | keel cp - keel://p/log; done
+         keel snapshot create q s; keel cp -r d keel://q/later; leave p 2800000; leave q 2800000"
+    ));
+    shell.fails("mv -r keel://p/x keel://p/y", 6, "so nothing was changed");
+    shell.fails("mv -r keel://q/x keel://q/y", 6, "so nothing was changed");
+    shell.script(&format!(
+        "{LEAVE}; keel mv -r keel://q/later keel://q/y
+         keel project set p --quota 1GB; for file in d/*; do echo >> $file; done; keel cp -r --yes d/ keel://p/x/
+         leave p 1000000; keel mv -r keel://p/x keel://p/y"
+    ));
+}
+
+#[test]
+fn a_plan_counts_what_encryption_adds() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (1000..1600).for_each(|number| shell.write(&format!("d/f{number}"), [0; 1000]));
+    shell.script(&format!(
+        "{LEAVE}; keel project create p --private --no-recovery-key; keel cp -r d keel://p/a; leave p 1000000"
+    ));
+    shell.fails("mv -r keel://p/a keel://p/b", 6, "so nothing was changed");
+    shell.script(&format!("{LEAVE}; leave p 1020000; keel mv -r keel://p/a keel://p/b"));
+}
+
+#[test]
+fn no_link_ends_for_a_move_that_cannot_fit() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("d/f", [0; 100_000]);
+    shell.script(&format!(
+        "{LEAVE}; keel cp -r d keel://demo/d; keel link create keel://demo/d/; leave demo 50000"
+    ));
+    let links = shell.run("link ls demo");
+    shell.fails("mv -r --yes keel://demo/d keel://demo/e", 6, "so nothing was changed");
+    assert_eq!(shell.run("link ls demo").lines().count(), links.lines().count());
+}
+
+#[test]
+fn a_restored_database_loses_its_later_logs() {
+    let cluster = Cluster::start();
+    Shell::new(&cluster).script(
+        r#"put() { printf "$2" | keel cp - keel://demo/d/$1; }; names() { keel ls keel://demo/d/ | cut -c3- | xargs; }
+        put a 'SQLite format 3\0 old'; put b 'SQLite format 3\0 same'; put c 'this is no database at all'
+        sleep 1.1; then=$(date -u +%FT%TZ); sleep 1.1
+        put a 'SQLite format 3\0 new'; put a-wal log; put b-wal log; put c-wal notes
+        keel restore -r --yes --at $then keel://demo/d; test "$(names)" = 'a b c c-wal'
+        put a 'SQLite format 3\0 newer'; put a-journal log; put c 'this is still no database'
+        keel restore --version 1 keel://demo/d/a; keel restore --version 1 keel://demo/d/c; test "$(names)" = 'a b c c-wal'"#,
+    );
+}

@@ -10,7 +10,7 @@ use super::cipher::{PADDED_FROM_BYTES, ProjectKey, SEGMENT_BYTES};
 pub(super) const MOST_PLAIN_BYTES: usize = (CHUNK_BYTES - SEGMENT_BYTES) as usize;
 
 const MIN_BYTES: usize = PADDED_FROM_BYTES as usize;
-const USUAL_BYTES: usize = CHUNK_BYTES as usize / 2;
+pub(super) const USUAL_BYTES: usize = CHUNK_BYTES as usize / 2;
 /// It leaves at least [`MIN_BYTES`] after each cut, so that a file's last chunk is padded like the others.
 const MAX_BYTES: usize = MOST_PLAIN_BYTES - MIN_BYTES;
 

@@ -12,7 +12,7 @@ use keel_proof::limits::METADATA_BYTES;
 use keel_proof::{Hash, Invalid, Metadata, PATH_LABEL, Version, encode};
 
 use super::PrivacyError;
-use super::cipher::{Keys, Kind, LEAST_PADDING_BYTES, ProjectKey, generation_of};
+use super::cipher::{Keys, Kind, LEAST_PADDING_BYTES, ProjectKey, generation_of, stored_size};
 use super::encoder::{Roots, UNREADABLE_ROOT, stored_leaf};
 
 const LABEL: &str = "envelope";
@@ -46,6 +46,14 @@ pub(crate) fn seal(
     let envelope = key.encrypt(Kind::Envelope(roots.map(|roots| roots.stored)), &plain);
     let tag = path_tag(key, &envelope, path).0.to_vec();
     Ok(Metadata::from([(LABEL.to_owned(), envelope.into()), (PATH_LABEL.to_owned(), tag.into())]))
+}
+
+/// What the result of [`seal`] counts for in a quota.
+pub(super) fn sealed_bytes(content: Content, metadata: &Metadata) -> u64 {
+    let plain = encode(&Plain { nonce: [0; 16], content: Some(content), metadata: metadata.clone() });
+    let rest =
+        Metadata::from([(LABEL.to_owned(), Vec::new().into()), (PATH_LABEL.to_owned(), vec![0; 32].into())]);
+    stored_size(plain.len() as u64) + keel_proof::records::metadata_bytes(&rest) as u64
 }
 
 fn path_tag(key: &ProjectKey, envelope: &[u8], path: &str) -> Hash {

@@ -12,9 +12,11 @@ pub(crate) mod trust;
 
 mod chunker;
 mod error;
+mod overhead;
 #[cfg(test)]
 mod tests;
 mod wrap;
 
 pub use error::PrivacyError;
 pub use keyring::{Fingerprint, Holder, Role};
+pub use overhead::Overhead;

@@ -8,13 +8,13 @@ use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Error as Cause, Kind, Lister, Pick, Recency};
 use keel_proof::limits::PATH_BYTES;
-use keel_proof::{Condition, Hash, Key, Move, Outcome, VersionNumber};
+use keel_proof::{Condition, Hash, Key, Move, Outcome, ProjectId, VersionNumber};
 use tokio_util::sync::CancellationToken;
 
 use super::needs::{Intent, Need};
 use super::report::{Action, Failure, Report, Step};
 use super::rights::{Arrival, Names, Rights};
-use super::room::{self, Addition};
+use super::room::{self, Charge, Write};
 use crate::entry::{first_in, folder_prefix};
 use crate::error::About;
 use crate::likeness::widens;
@@ -74,6 +74,7 @@ struct Item {
     file: Live,
     to: String,
     replaces: VersionNumber,
+    replaced: Option<Charge>,
     meets: Meets,
 }
 
@@ -126,15 +127,26 @@ impl Moving {
         let checks = stream::iter(0..copies.len()).map(|index| ends.require_unlocked(&copies[index].file));
         checks.buffer_unordered(LOOKUPS_AT_ONCE).try_collect::<()>().await?;
         let plan = Self { ends, requests, copies, markers };
-        // One request moves all or nothing.
-        if plan.requests.len() + plan.copies.len() > 1 {
+        if !plan.is_one_step() {
             if has_link {
                 plan.ends.require_no_guest().await?;
             }
-            let additions = Vec::from_iter(plan.items().map(Item::as_addition));
-            room::require(&plan.ends.destination, &additions, plan.ends.is_one_project()).await?;
+            plan.require_quota().await?;
         }
         Ok(plan)
+    }
+
+    /// Then it moves all or nothing, whatever the ring says.
+    fn is_one_step(&self) -> bool {
+        self.requests.len() + self.copies.len() <= 1
+    }
+
+    async fn require_quota(&self) -> Result<()> {
+        let mut writes = Vec::from_iter(self.items().map(Item::as_save));
+        if self.ends.is_one_project() {
+            writes.extend(self.items().map(|item| item.as_delete(self.ends.source.id())));
+        }
+        room::require(&self.ends.destination, &writes).await
     }
 
     fn items(&self) -> impl Iterator<Item = &Item> {
@@ -211,12 +223,19 @@ impl Moving {
         stop: &CancellationToken,
         count_one: &impl Fn(),
     ) -> Result<Report> {
+        let is_one_step = self.is_one_step();
+        // No right ends for a move that is bound to fail.
+        if is_one_step && rights.ends_any() {
+            self.require_quota().await?;
+            if let (None, Some(item)) = (&self.ends.folder, self.items().next()) {
+                self.ends.require_unlocked(&item.file).await?;
+            }
+        }
         let mut lease = None;
         let ends = &mut self.ends;
         if let Some(folder) = &ends.folder {
             (ends.source, ends.destination) = (ends.source.as_mover(), ends.destination.as_mover());
-            // One request moves all or nothing.
-            if self.requests.len() + self.copies.len() > 1 {
+            if !is_one_step || rights.ends_any() {
                 lease = ends.source.lease_to_move(folder).await.about("nothing was moved")?;
             }
         }
@@ -365,17 +384,18 @@ impl Ends {
             return Err(Error::usage(why));
         }
         if is_new {
-            return Ok(Item { file, to, replaces: VersionNumber(0), meets: Meets::Nothing });
+            return Ok(Item { file, to, replaces: VersionNumber(0), replaced: None, meets: Meets::Nothing });
         }
         let key = Key::new(self.destination.id(), &to);
         let latest = self.destination.keel.reader.stat(&key, Pick::Latest, Recency::Fresh).await;
         let latest = latest.about(self.destination.address(&to))?.value;
         let replaces = latest.as_ref().map_or(VersionNumber(0), |version| version.number);
+        let replaced = latest.as_ref().map(|version| Charge::of(key.project, &to, version));
         let meets = match latest.and_then(|version| Live::of(to.clone(), version)) {
             Some(old) => Box::pin(self.meet(&file, &old)).await?,
             None => Meets::Nothing,
         };
-        Ok(Item { file, to, replaces, meets })
+        Ok(Item { file, to, replaces, replaced, meets })
     }
 
     async fn meet(&self, file: &Live, old: &Live) -> Result<Meets> {
@@ -607,8 +627,13 @@ impl Item {
         Step::new(&self.to, Action::CopyAndDelete(self.file.path.clone()), self.file.content.size)
     }
 
-    fn as_addition(&self) -> Addition<'_> {
-        Addition { file: &self.file, to: &self.to, is_new_name: self.replaces == VersionNumber(0) }
+    fn as_save(&self) -> Write<'_> {
+        Write { path: &self.to, replaces: self.replaced, saves: Some(&self.file.version) }
+    }
+
+    fn as_delete(&self, project: ProjectId) -> Write<'_> {
+        let Live { path, version, .. } = &self.file;
+        Write { path, replaces: Some(Charge::of(project, path, version)), saves: None }
     }
 
     fn as_move(&self) -> Move {

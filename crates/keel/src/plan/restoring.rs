@@ -8,11 +8,11 @@ use keel_proof::{Condition, Key, Listed, Time, Version, VersionNumber};
 use super::needs::{Intent, Need};
 use super::noted;
 use super::report::{Action, Report, Step};
-use super::room::{self, Addition};
+use super::room::{self, Charge, Write};
 use crate::entry::folder_prefix;
 use crate::error::About;
 use crate::live::Live;
-use crate::raw::first_in;
+use crate::raw::{HEADER_BYTES, database_of, first_in, logs_by_header};
 use crate::{Error, Project, Result, Saved, Scan};
 
 /// What [`Project::plan_restore`] brings back.
@@ -60,6 +60,7 @@ pub(super) struct Restoring {
 struct Item {
     old: Live,
     latest: VersionNumber,
+    replaced: Charge,
     is_deleted: bool,
 }
 
@@ -78,7 +79,13 @@ impl Restoring {
         match restore {
             Restore::DeletedInFolder => plan.add_deleted(project).await?,
             Restore::FolderAt(moment, newer) => plan.add_changed(project, moment, newer).await?,
-            _ => plan.items.push(plan_file(project, path, restore).await?),
+            _ => {
+                let item = plan_file(project, path, restore).await?;
+                if !item.is_deleted && item.latest != item.old.version.number {
+                    plan.deletes = live_logs(project, &item.old).await?;
+                }
+                plan.items.push(item);
+            }
         }
         let paths = Vec::from_iter(plan.items.iter().map(|item| &*item.old.path));
         let mut clashes = BTreeMap::new();
@@ -92,12 +99,7 @@ impl Restoring {
         }
         plan.leave_alone(project, clashes);
         if plan.items.len() > 1 {
-            let additions = plan.items.iter().map(|Item { old, .. }| Addition {
-                file: old,
-                to: &old.path,
-                is_new_name: false,
-            });
-            room::require(project, &Vec::from_iter(additions), false).await?;
+            room::require(project, &Vec::from_iter(plan.items.iter().map(Item::as_save))).await?;
         }
         Ok(plan)
     }
@@ -109,9 +111,11 @@ impl Restoring {
         while let Some(items) = pages.next().await? {
             count += items.len();
             for file in project.keel.user.deleted_among(project.id(), without_leases(items)).await? {
-                if let Some(old) = file.last_kept.and_then(|kept| Live::of(file.path, kept)) {
-                    lives.insert(old.path.clone(), (old.version.time, file.delete.time));
-                    self.items.push(Item { old, latest: file.delete.number, is_deleted: true });
+                if let Some(item) =
+                    file.last_kept.and_then(|kept| Item::of(project, file.path, kept, &file.delete))
+                {
+                    lives.insert(item.old.path.clone(), (item.old.version.time, file.delete.time));
+                    self.items.push(item);
                 }
             }
         }
@@ -123,6 +127,7 @@ impl Restoring {
     async fn add_changed(&mut self, project: &Project, moment: Time, newer: Newer) -> Result<()> {
         let mut pages = project.scan(&self.top, Scan::BelowWithDeleted);
         let restored = noted::read(project, moment)?;
+        let mut newer_logs = Vec::new();
         let mut count = 0;
         while let Some(items) = pages.next().await? {
             count += items.len();
@@ -130,12 +135,20 @@ impl Restoring {
                 project.keel.user.changes_since(project.id(), without_leases(items), moment).await?;
             for Change { path, latest, earlier } in changes {
                 match earlier {
-                    Earlier::Live(old) => self.items.extend(Item::of(path, *old, &latest)),
+                    Earlier::Live(old) => self.items.extend(Item::of(project, path, *old, &latest)),
                     Earlier::Absent if newer == Newer::Delete => self.deletes.push((path, latest.number)),
+                    Earlier::Absent if database_of(&path).is_some() => newer_logs.push((path, latest.number)),
                     Earlier::Absent => self.newer += 1,
                     Earlier::Unknown if restored.contains(&noted::digest(&path, &latest)) => {}
                     Earlier::Unknown => self.left_out.push(no_longer_known().about(project.address(&path))),
                 }
+            }
+        }
+        for (log, latest) in newer_logs {
+            if had_its_database(project, &log, moment).await? {
+                self.deletes.push((log, latest));
+            } else {
+                self.newer += 1;
             }
         }
         self.require_folder(project, count)
@@ -255,8 +268,18 @@ impl Restoring {
 }
 
 impl Item {
-    fn of(path: String, old: Version, latest: &Version) -> Option<Self> {
-        Some(Self { old: Live::of(path, old)?, latest: latest.number, is_deleted: latest.content.is_none() })
+    fn of(project: &Project, path: String, old: Version, latest: &Version) -> Option<Self> {
+        let replaced = Charge::of(project.id(), &path, latest);
+        Some(Self {
+            old: Live::of(path, old)?,
+            latest: latest.number,
+            replaced,
+            is_deleted: latest.content.is_none(),
+        })
+    }
+
+    fn as_save(&self) -> Write<'_> {
+        Write { path: &self.old.path, replaces: Some(self.replaced), saves: Some(&self.old.version) }
     }
 
     fn step(&self) -> Step {
@@ -278,6 +301,39 @@ impl Item {
     }
 }
 
+/// Whether this is the name of a log of a database that was there at that moment. A later log would be replayed on it.
+async fn had_its_database(project: &Project, log: &str, moment: Time) -> Result<bool> {
+    let Some(path) = database_of(log).filter(|path| !path.is_empty() && !path.ends_with('/')) else {
+        return Ok(false);
+    };
+    let Some(latest) = project.look_up(path, None).await?.value else { return Ok(false) };
+    let earlier = project.keel.user.file_at(&project.key(path)?, &latest, moment).await?;
+    let Earlier::Live(version) = earlier else { return Ok(false) };
+    let Some(database) = Live::of(path.into(), *version) else { return Ok(false) };
+    Ok(logs_of(project, &database).await?.iter().any(|it| it == log))
+}
+
+/// The logs that lie beside this file now, each with its latest version. They belong to its latest version.
+async fn live_logs(project: &Project, file: &Live) -> Result<Vec<(String, VersionNumber)>> {
+    let mut live = Vec::new();
+    for log in logs_of(project, file).await? {
+        if let Some(latest) = project.as_stored(&log, Pick::Latest).await?.filter(|it| it.content.is_some()) {
+            live.push((log, latest.number));
+        }
+    }
+    Ok(live)
+}
+
+/// The names that this file's logs would have. There are none unless it is a database.
+async fn logs_of(project: &Project, file: &Live) -> Result<Vec<String>> {
+    if file.content.size < HEADER_BYTES {
+        return Ok(Vec::new());
+    }
+    let header = project.keel.user.fetch(&project.key(&file.path)?, file.content, 0..HEADER_BYTES).await;
+    let endings = logs_by_header(&header.about(project.address(&file.path))?);
+    Ok(Vec::from_iter(endings.iter().map(|ending| format!("{}{ending}", file.path))))
+}
+
 async fn plan_file(project: &Project, path: &str, restore: Restore) -> Result<Item> {
     let address = project.address(path);
     if address.is_folder() && !matches!(restore, Restore::Version { .. }) {
@@ -295,7 +351,7 @@ async fn plan_file(project: &Project, path: &str, restore: Restore) -> Result<It
     }
     let old = version_to_restore(project, path, &latest, restore).await.about(&address)?;
     let is_gone = || Error::not_found("all its versions have expired or been erased".into()).about(&address);
-    old.and_then(|old| Item::of(path.into(), old, &latest)).ok_or_else(is_gone)
+    old.and_then(|old| Item::of(project, path.into(), old, &latest)).ok_or_else(is_gone)
 }
 
 async fn version_to_restore(

@@ -100,6 +100,10 @@ impl Rights {
         needs
     }
 
+    pub fn ends_any(&self) -> bool {
+        !self.ended.is_empty()
+    }
+
     /// Those that need consent, each as its holder and its name.
     pub fn seen(&self) -> BTreeSet<(PublicKey, &str)> {
         let all = self.ended.iter().chain(&self.gaining);

@@ -44,7 +44,7 @@ pub struct Round {
     pub used_bytes: u64,
     /// The project's quota.
     pub quota: Option<u64>,
-    /// Whether the project keeps no old versions, so that a move frees as much as it takes.
+    /// Whether the project keeps no old versions, even for a snapshot, so that a move frees as much as it takes.
     pub drops_old_versions: bool,
     /// Whether it keeps none for more than a day.
     pub forgets_soon: bool,
@@ -237,9 +237,9 @@ impl Exact {
                 round.used_bytes = round.used_bytes.saturating_add(ledger.bytes());
                 round.seconds = crate::Timestamp::from(header.time).seconds;
                 round.quota = ledger.limit();
-                round.drops_old_versions = ledger.settings.keep_versions == Some(0);
-                round.forgets_soon =
-                    round.drops_old_versions || matches!(ledger.settings.keep_seconds, Some(..=86_400));
+                let keeps_none = ledger.settings.keep_versions == Some(0);
+                round.drops_old_versions = keeps_none && ledger.snapshots.count == 0;
+                round.forgets_soon = keeps_none || matches!(ledger.settings.keep_seconds, Some(..=86_400));
                 round.is_recovered |= header.era != Default::default();
                 let end = &header.range.end;
                 next = (end.project == id && end.path.starts_with(folder)).then(|| end.path.clone());

@@ -8,7 +8,7 @@ mod one_state;
 use std::io::Read;
 
 use anyhow::Result;
-use keel::raw::{DUCKDB_LOGS, SQLITE_LOGS};
+use keel::raw::{DUCKDB_LOGS, HEADER_BYTES, SQLITE_LOGS, logs_by_header};
 use keel_client::{Kind, User};
 
 use crate::{Entry, LocalEntry, LocalPath};
@@ -16,10 +16,8 @@ pub use in_keel::{Part, is_taken_for_adder, save_together};
 pub use on_disk::{LocalPart, write_together};
 pub use one_state::Reading;
 
-/// A kind of database. Its file has `mark` at `offset`, and a log's name is the file's with one of the endings in `logs`.
+/// A kind of database. A log's name is the file's with one of the endings in `logs`.
 pub struct Format {
-    offset: usize,
-    mark: &'static [u8],
     logs: &'static [&'static str],
     index: Option<&'static str>,
 }
@@ -27,13 +25,9 @@ pub struct Format {
 /// SQLite makes this index anew from the log, so it need not arrive with the rest.
 pub const INDEX_ENDING: &str = "-shm";
 
-const SQLITE: Format =
-    Format { offset: 0, mark: b"SQLite format 3\0", logs: SQLITE_LOGS, index: Some(INDEX_ENDING) };
-const DUCKDB: Format = Format { offset: 8, mark: b"DUCK", logs: DUCKDB_LOGS, index: None };
+const SQLITE: Format = Format { logs: SQLITE_LOGS, index: Some(INDEX_ENDING) };
+const DUCKDB: Format = Format { logs: DUCKDB_LOGS, index: None };
 const FORMATS: [&Format; 2] = [&SQLITE, &DUCKDB];
-
-/// Each mark ends within this many bytes.
-const HEADER_BYTES: u64 = 16;
 
 /// Every database's size is a multiple of this.
 const LEAST_PAGE_BYTES: u64 = 512;
@@ -106,11 +100,11 @@ impl Format {
     }
 
     fn of_header(header: &[u8]) -> Option<&'static Self> {
-        FORMATS.into_iter().find(|it| header.get(it.offset..).is_some_and(|rest| rest.starts_with(it.mark)))
+        FORMATS.into_iter().find(|it| it.logs == logs_by_header(header))
     }
 
     pub async fn is_of(&self, file: &Entry, user: &User) -> Result<bool> {
-        Ok(Self::of(file, user).await?.is_some_and(|format| format.mark == self.mark))
+        Ok(Self::of(file, user).await?.is_some_and(|format| format.logs == self.logs))
     }
 }
 
