@@ -172,6 +172,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CI1](CI1.md): the model of S3 sometimes found answers that no order explains
 - [CI2](CI2.md): ten tests failed on a machine whose disk was over 85% full
 - [CI3](CI3.md): a save that fitted failed while an owner set a split project's quota again and again
+- [CI4](CI4.md): a gateway's save waited two seconds to be told that it was not sent
 - [CL1](CL1.md): after a `reset`, `keel watch` printed a cursor that was past the files that followed it
 - [CL2](CL2.md): after a recovery, a snapshot's address gave other files
 - [CL2a](CL2a.md): until whoever saw a lost change speaks, others act as if it never was
@@ -1145,12 +1146,18 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TR8](TR8.md): `group remove` said "no longer in", and the member kept her rights
 - [TR8a](TR8a.md): `unshare` said that a user was out though it could not read her groups
 - [TR9](TR9.md): a running watch deleted files in a project that had been restored under another name
+- [UF1](UF1.md): `restore -r` still stopped half way at the quota
+- [UF4](UF4.md): a move that could not fit ended its folder's shares and links
+- [UF5](UF5.md): under a limit on versions, a move still stopped at the quota
+- [UF6](UF6.md): a zip garbled the letters of a name with a colon
+- [UF8](UF8.md): in a private project, a move still stopped at the quota
 - [UP1](UP1.md): status advised erasing what a secondary still served
 - [UP2](UP2.md): nobody could end a revoked user's turn
 - [UP3](UP3.md): `upgrade finish` acted on what it saw before its question
 - [UP4](UP4.md): `remove` went by a stale denial
 - [UP5](UP5.md): the collector deleted a live version's chunks while its index was away
 - [UP6](UP6.md): the upgrade page failed a new operator
+- [UP10](UP10.md): `keel restore` put an old database beside a later log
 - [US1](US1.md): a watch never sent a growing HDF5 or WAV file, and did not name it
 - [US2](US2.md): the changelog offered `--keep-going` to a watch, which refused it
 - [US3](US3.md): `--every` no longer limited a watch's versions
