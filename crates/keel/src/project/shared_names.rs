@@ -41,7 +41,9 @@ impl Project {
                 Ok(grants)
             }
             Err(Cause::Denied) => Ok(Grants::new()),
-            Err(error) => Err(error).about(format!("cannot tell whether {} is shared", self.address(path))),
+            Err(error) => {
+                Err(error).about(format!("not saved: cannot tell whether {} is shared", self.address(path)))
+            }
         }
     }
 
