@@ -120,6 +120,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TL9](TL9.md): an adder's folder of mode 700 comes back as 755 if a split runs through it
 - [TO7](TO7.md): after a repeated `rotate`, the catalog refuses `recover` if a ring that kept the lost one had split
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
+- [UR7](UR7.md): a link outlives a folder whose last file is deleted
 - [WB8](WB8.md): a deleted folder cannot be restored unless the quota has room for it twice
 - [WB11](WB11.md): restoring a folder brings back what had been deleted or renamed before
 - [WB15](WB15.md): sharing with a name that is nearly right says only that nobody is enrolled so
