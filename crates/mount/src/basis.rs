@@ -48,7 +48,6 @@ struct User {
     basis: Option<Basis>,
     /// What it gains if the file, which is open, is then read.
     on_read: Option<Basis>,
-    has_opened: bool,
     last_overwrite: Option<Duration>,
 }
 
@@ -63,11 +62,6 @@ impl Bases {
             known.age();
         }
         Some(known)
-    }
-
-    pub fn has_opened(&self, path: &str, process: Process) -> bool {
-        let is_it = |user: &User| user.process == Some(process) && user.has_opened;
-        self.0.get(path).is_some_and(|known| known.users.iter().any(is_it))
     }
 
     /// This mount has saved these bytes in place of the node's.
@@ -143,7 +137,7 @@ impl Known {
     pub fn note_reader(&mut self, process: Option<Process>) -> bool {
         let may_matter = self.is_contested() && !self.is_empty();
         let user = self.user(process);
-        (user.on_read, user.has_opened) = (Some(Basis::Read), true);
+        user.on_read = Some(Basis::Read);
         let must_read = may_matter && user.basis < Some(Basis::Write);
         if !must_read {
             self.note_read();
@@ -167,7 +161,6 @@ impl Known {
         self.authors.retain(|it| !is_alone && !it.is_some_and(has_ended));
         self.helpers.retain(|it| !is_alone && !it.is_some_and(has_ended));
         add_once(&mut self.authors, process);
-        self.user(process).has_opened = true;
     }
 
     /// That writer only renames a file onto this one, whose bytes are those of these authors.

@@ -645,7 +645,9 @@ impl Filesystem for Fuse {
         waits: bool,
         reply: ReplyEmpty,
     ) {
-        self.set_lock(request, inode, whole_lock(file, owner, kind, pid), kind, waits, reply);
+        let opener = process::of_thread((file.0 >> OPENER_SHIFT) as u32);
+        let lock = Lock { opener, ..whole_lock(file, owner, kind, pid) };
+        self.set_lock(request, inode, lock, kind, waits, reply);
     }
 
     fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), Errno> {
@@ -728,6 +730,7 @@ fn whole_lock(file: FileHandle, owner: LockOwner, kind: LockType, pid: u32) -> L
         owner: owner.0,
         handle: file.0,
         pid,
+        opener: None,
         is_flock: true,
         is_exclusive,
         first: 0,

@@ -1,5 +1,7 @@
 //! The locks that this machine's programs hold on one file, by Linux's rules.
 
+use crate::process::Process;
+
 /// A lock of `fcntl` on some bytes, or one of `flock` on all of them. The two families never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Lock {
@@ -8,6 +10,8 @@ pub struct Lock {
     /// The open file through which it was taken.
     pub handle: u64,
     pub pid: u32,
+    /// The process that made that open file. It holds a lock of `flock` too, as a shell does after `flock 9`.
+    pub opener: Option<Process>,
     pub is_flock: bool,
     pub is_exclusive: bool,
     pub first: u64,
@@ -18,6 +22,10 @@ pub struct Lock {
 pub struct LockTable(Vec<Lock>);
 
 impl Lock {
+    pub fn is_held_by(&self, process: Process) -> bool {
+        Process::from_raw(self.pid as i32) == Some(process) || self.opener == Some(process)
+    }
+
     pub fn overlaps(&self, other: &Self) -> bool {
         self.is_flock == other.is_flock && self.first <= other.last && other.first <= self.last
     }

@@ -164,6 +164,24 @@ fn a_rename_onto_a_touched_file_keeps_no_copy_of_the_bytes_that_were_read() {
 }
 
 #[test]
+fn a_run_of_touches_takes_no_name_from_a_holders_write() {
+    with_seeds(40, async |store| {
+        let [(here, mine), _] = two_sites(&store, "0").await;
+        here.volume.lock(mine, exclusive(1), None).await.unwrap();
+        here.add(mine, "H");
+        let touches = async {
+            for _ in 0..1000 {
+                let latest = store.lock().files["f"].len();
+                store.lock().copy("f", latest, "f");
+                pass(2).await;
+            }
+        };
+        let (saved, ()) = tokio::join!(here.volume.sync(mine), touches);
+        assert_eq!((saved, listing(&store)), (Ok(()), "f=0H".into()));
+    });
+}
+
+#[test]
 fn anothers_touch_does_not_keep_a_holders_journal() {
     with_seeds(5, async |store| {
         let [(here, mine), (there, _)] = two_sites(&store, "0").await;

@@ -11,7 +11,16 @@ use crate::volume::Description;
 pub const BUSY: Result<()> = Err(Error::Posix(Errno::AGAIN));
 
 pub fn exclusive(owner: u64) -> Lock {
-    Lock { owner, handle: owner, pid: 1, is_flock: false, is_exclusive: true, first: 0, last: 99 }
+    Lock {
+        owner,
+        handle: owner,
+        pid: 1,
+        opener: None,
+        is_flock: false,
+        is_exclusive: true,
+        first: 0,
+        last: 99,
+    }
 }
 
 pub fn shared(owner: u64) -> Lock {

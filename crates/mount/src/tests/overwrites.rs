@@ -109,8 +109,16 @@ fn a_writer_leaves_no_copy_only_if_it_has_itself_taken_a_lock_since_and_never_re
             (fastrand::choice([writer, other]).unwrap(), fastrand::bool(), fastrand::bool());
         let file = here.open("lock").await.unwrap();
         here.volume.note_user(file, &[holder], false, true);
-        let lock =
-            Lock { owner: 1, handle: 1, pid: 1, is_flock: true, is_exclusive: true, first: 0, last: 9 };
+        let lock = Lock {
+            owner: 1,
+            handle: 1,
+            pid: 1,
+            opener: Some(holder),
+            is_flock: true,
+            is_exclusive: true,
+            first: 0,
+            last: 9,
+        };
         here.volume.lock(file, lock, None).await.unwrap();
         here.save("f", "0").await;
         if reads {
@@ -124,5 +132,24 @@ fn a_writer_leaves_no_copy_only_if_it_has_itself_taken_a_lock_since_and_never_re
         }
         overwrite(&here, "f", writer, "H").await;
         assert_eq!(copies(&store), usize::from(holder != writer || !is_anew || reads));
+    });
+}
+
+#[test]
+fn a_parent_that_once_read_a_file_does_not_hold_its_workers_lock() {
+    with_seeds(20, async |store| {
+        let (here, there) = (Site::new(&store).await, Site::new(&store).await);
+        let (worker, parent) = editor_and_other();
+        here.save("f", "0").await;
+        here.read_as("f", &[parent]).await.unwrap();
+        colleague_saves(&here, &there, "f").await;
+        here.read_as("f", &[worker, parent]).await.unwrap();
+        let file = here.open("f").await.unwrap();
+        let lock = Lock { pid: worker.as_raw_pid() as u32, ..super::locks::exclusive(1) };
+        here.volume.lock(file, lock, None).await.unwrap();
+        here.volume.note_user(file, &[worker, parent], true, true);
+        here.volume.write(file, 0, b"H").unwrap();
+        here.settle().await;
+        assert_eq!(listing(&store), "f=HT");
     });
 }

@@ -11,8 +11,16 @@ use crate::Error;
 use crate::lock_table::Lock;
 
 const BUSY: Result<()> = Err(Error::Posix(Errno::AGAIN));
-const SHARED: Lock =
-    Lock { owner: 1, handle: 1, pid: 1, is_flock: true, is_exclusive: false, first: 0, last: 9 };
+const SHARED: Lock = Lock {
+    owner: 1,
+    handle: 1,
+    pid: 1,
+    opener: None,
+    is_flock: true,
+    is_exclusive: false,
+    first: 0,
+    last: 9,
+};
 const EXCLUSIVE: Lock = Lock { is_exclusive: true, ..SHARED };
 
 /// A mount with the empty file `d/lock` open.

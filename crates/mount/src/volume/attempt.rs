@@ -32,7 +32,7 @@ pub enum Outcome {
     Overtaken {
         latest: VersionNumber,
         is_live: bool,
-        /// That version, if it is a file's and has been read.
+        /// That version or one that has come since, if it is a file's and has been read.
         theirs: Option<Stored>,
     },
     /// It was ended during its upload, or before its turn.
@@ -255,6 +255,6 @@ impl Volume {
         let theirs =
             if is_live && !change.path.ends_with('/') { self.remote.find(&change.path).await? } else { None };
         let theirs = theirs.filter(|it| it.path == change.path).and_then(|it| it.stored);
-        Ok(Outcome::Overtaken { latest, is_live, theirs: theirs.filter(|it| it.number == latest) })
+        Ok(Outcome::Overtaken { latest, is_live, theirs: theirs.filter(|it| it.number >= latest) })
     }
 }

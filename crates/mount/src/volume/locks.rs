@@ -57,6 +57,12 @@ pub struct LockedFile {
     last_close: Option<Duration>,
 }
 
+impl LockedFile {
+    pub fn is_held_by(&self, process: Process) -> bool {
+        self.table.locks().iter().any(|lock| lock.is_held_by(process))
+    }
+}
+
 impl Volume {
     /// Fails with `EAGAIN` if the lock is another's, unless it `waits`. Then it fails with `EINTR` once that is cancelled.
     pub async fn lock(&self, inode: Inode, lock: Lock, waits: Option<&CancellationToken>) -> Result<()> {

@@ -198,13 +198,11 @@ impl Volume {
     /// Checks a rename, and makes it if that needs no word with Keel. Returns whether it did.
     fn rename_here(&self, state: &mut State, rename: &Rename, is_folder: bool) -> Result<bool> {
         let Rename { inode, from, to, old_path, new_path, .. } = rename;
-        let mut target = rename.target(state, is_folder)?;
-        let is_endpoint = |inode: Inode| state.tree.node(inode).is_ok_and(|it| it.endpoint.is_some());
-        let moves_an_endpoint = is_endpoint(*inode);
-        if let Some(replaced) = target.take_if(|target| moves_an_endpoint || is_endpoint(*target)) {
-            self.remove_with(state, replaced, Vec::new())?;
-        }
-        if moves_an_endpoint {
+        let target = rename.target(state, is_folder)?;
+        if state.tree.node(*inode)?.endpoint.is_some() {
+            if let Some(replaced) = target {
+                self.remove_with(state, replaced, Vec::new())?;
+            }
             return self.move_unsent_nodes(state, rename).map(|()| true);
         }
         if is_folder && new_path.starts_with(old_path) {

@@ -25,7 +25,7 @@ impl Volume {
     pub fn note_user(&self, inode: Inode, caller: &[Process], reads: bool, writes: bool) -> bool {
         let (mut state, process) = (self.state.lock(), caller.first().copied());
         let turns = Vec::from_iter(caller.iter().filter(|_| writes).filter_map(|&it| {
-            let own = state.leased().filter(|(_, name)| state.bases.has_opened(name, it));
+            let own = state.leased().filter(|(file, _)| state.locked[file].is_held_by(it));
             Some((it, own.map(|(file, _)| state.locked[&file].leased_at).max()?))
         }));
         let is_alone = state.tree.node(inode).is_ok_and(|node| node.writers <= 1);
