@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::lock_table::Lock;
 use crate::permissions::Caller;
 use crate::process::{self, Process};
-use crate::tree::{Endpoint, Inode, wall_time};
+use crate::tree::{Inode, wall_time};
 use crate::volume::{Description, Listed, NAME_BYTES, New, Stat, Volume};
 use crate::{Error, Message};
 
@@ -133,10 +133,7 @@ impl Shared {
         Ok(())
     }
 
-    fn attributes(
-        &self,
-        Stat { inode, attributes, size, changed, accessed, is_unlinked, endpoint }: Stat,
-    ) -> FileAttr {
+    fn attributes(&self, Stat { inode, attributes, size, changed, accessed, is_unlinked }: Stat) -> FileAttr {
         let modified = system_time(attributes.modified.unwrap_or(changed));
         FileAttr {
             ino: INodeNo(inode),
@@ -146,7 +143,7 @@ impl Shared {
             mtime: modified,
             ctime: system_time(changed),
             crtime: modified,
-            kind: file_type(attributes.kind, endpoint),
+            kind: file_type(attributes.kind),
             perm: attributes.mode.unwrap_or_default() as u16,
             nlink: u32::from(!is_unlinked),
             uid: self.owner.0,
@@ -338,19 +335,12 @@ impl Filesystem for Fuse {
         reply: ReplyEntry,
     ) {
         let caller = Caller::of(request);
-        let (name, mode) = (or_reply!(reply, text(name)), bits(mode));
-        let new = match kind {
-            FileType::RegularFile => New::File { mode, is_exclusive: true },
-            FileType::NamedPipe => New::Endpoint { mode, kind: Endpoint::Pipe },
-            FileType::Socket => New::Endpoint { mode, kind: Endpoint::Socket },
-            _ => return reply.error(Errno::EPERM),
-        };
+        let name =
+            or_reply!(reply, if kind == FileType::RegularFile { text(name) } else { Err(Errno::EPERM) });
         self.run(|shared| async move {
-            let made = or_reply!(reply, shared.make(caller, parent, &name, new).await);
-            if made.endpoint.is_none() {
-                shared.volume.close(made.inode, true);
-            }
-            shared.reply_entry(reply, Ok(made));
+            let made =
+                shared.make(caller, parent, &name, New::File { mode: bits(mode), is_exclusive: true }).await;
+            shared.reply_entry(reply, made.inspect(|stat| shared.volume.close(stat.inode, true)));
         });
     }
 
@@ -691,10 +681,8 @@ impl Filesystem for Fuse {
                 Some(listing) => listing,
                 None => Arc::new(or_reply!(reply, shared, inode, shared.volume.list(inode.0).await)),
             };
-            for (index, Listed { name, inode, kind, endpoint }) in
-                listing.iter().enumerate().skip(offset as usize)
-            {
-                if reply.add(INodeNo(*inode), index as u64 + 1, file_type(*kind, *endpoint), name) {
+            for (index, Listed { name, inode, kind }) in listing.iter().enumerate().skip(offset as usize) {
+                if reply.add(INodeNo(*inode), index as u64 + 1, file_type(*kind), name) {
                     break;
                 }
             }
@@ -746,10 +734,8 @@ fn bits(mode: Mode) -> u32 {
     mode.bits().into()
 }
 
-fn file_type(kind: Kind, endpoint: Option<Endpoint>) -> FileType {
+fn file_type(kind: Kind) -> FileType {
     match kind {
-        _ if endpoint == Some(Endpoint::Pipe) => FileType::NamedPipe,
-        _ if endpoint == Some(Endpoint::Socket) => FileType::Socket,
         Kind::File => FileType::RegularFile,
         Kind::Link => FileType::Symlink,
         Kind::Folder => FileType::Directory,

@@ -67,14 +67,6 @@ pub struct Node {
     pub fetched_at: u64,
     pub is_fetched_ahead: bool,
     pub folder: Option<Box<Folder>>,
-    pub endpoint: Option<Endpoint>,
-}
-
-/// The kernel carries its bytes, so Keel never hears of it. Only this mount has it, and takes it for an empty file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Endpoint {
-    Pipe,
-    Socket,
 }
 
 pub enum Standing {
@@ -150,7 +142,6 @@ impl Node {
             fetched_at: 0,
             is_fetched_ahead: false,
             folder: (kind == Kind::Folder).then(Box::default),
-            endpoint: None,
         }
     }
 
@@ -365,8 +356,7 @@ impl Tree {
 }
 
 fn is_unused(node: &Node) -> bool {
-    let is_only_here = node.token.is_some() || (node.endpoint.is_some() && node.is_named());
-    node.references == 0 && node.opens == 0 && !is_only_here
+    node.references == 0 && node.opens == 0 && node.token.is_none()
 }
 
 /// Whether a disk can hold this part of a path. S3 can save others.

@@ -59,16 +59,15 @@ fn a_hard_link_is_refused_so_git_copies_and_no_second_name_misses_a_write() {
 }
 
 #[test]
-fn pipes_and_sockets_stay_in_their_mount() {
+fn a_pipe_or_a_socket_is_refused_since_keel_could_not_save_it() {
     run(r#"
         mkdir tree; head -c 3000000 /dev/urandom > tree/a; echo x > tree/c
         keel project create vault --private --no-recovery-key
         for at in keel://demo keel://vault; do
           keel mount -b $at m; mkdir m/saved; sync m; tar c -C tree . | tar x -C m/saved; tar c tree | tar x -C m
-          cp -a m/saved m/again; mkfifo m/saved/p; sync m; mv m/saved/p m/saved/pipe; mv m/saved m/moved
-          python3 -c 'import socket; socket.socket(socket.AF_UNIX).bind("m/socket")'; chmod 600 m/socket; sync m
-          echo through > m/moved/pipe & test $(cat m/moved/pipe) = through
-          test "$(find m -type p,s | sort | xargs)" = 'm/moved/pipe m/socket'; rm m/socket; test ! -e m/socket
+          cp -a m/saved m/again; exits 1 'not permitted' mkfifo m/saved/pipe; sync m; mv m/saved m/moved
+          exits 1 'not permitted' python3 -c 'import socket; socket.socket(socket.AF_UNIX).bind("m/socket")'
+          test -z "$(find m -type p,s)"
           keel unmount m
           for folder in moved tree again; do keel cp -r $at/$folder back; diff -r tree back; rm -r back; done
         done"#);

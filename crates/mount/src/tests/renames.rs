@@ -345,25 +345,3 @@ fn a_files_move_leaves_behind_other_files_folders_and_removals_and_never_applies
     });
     assert!(behind.get() > 140, "{behind:?}");
 }
-
-#[test]
-fn a_pipe_is_replaced_only_by_a_rename_that_succeeds() {
-    with_and_without_guards(10, async |store| {
-        store.lock().split_at = Some("p");
-        let site = Site::new(&store).await;
-        let pipe = New::Endpoint { mode: 0o644, kind: crate::tree::Endpoint::Pipe };
-        site.save("a", "1").await;
-        let far = site.make("z", pipe).await.unwrap();
-        assert_eq!(site.rename("a", "z", true).await, Err(Errno::XDEV.into()));
-        assert_eq!(site.find("z").await, Ok(far));
-        site.make("b", pipe).await.unwrap();
-        site.rename("a", "b", true).await.unwrap();
-        site.mkdir("new").await.unwrap();
-        site.make("new/b", pipe).await.unwrap();
-        site.append("new/a", "2").await;
-        site.rename("new/a", "new/b", true).await.unwrap();
-        assert_eq!(site.read("b").await.unwrap(), b"1");
-        site.settle().await;
-        assert_eq!(listing(&store), "b=1 new/= new/b=2");
-    });
-}

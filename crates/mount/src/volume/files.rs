@@ -169,10 +169,7 @@ impl Volume {
         if let Standing::Unlinked(change) = &mut node.standing {
             events.into_iter().for_each(|event| change.apply(event));
             node.attributes = change.attributes;
-        } else if node.path.is_empty()
-            || node.endpoint.is_some()
-            || (node.folder.is_some() && !node.is_named())
-        {
+        } else if node.path.is_empty() || (node.folder.is_some() && !node.is_named()) {
             // The top of a project has no marker.
             let mut change = node.new_change();
             events.into_iter().for_each(|event| change.apply(event));

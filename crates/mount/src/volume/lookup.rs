@@ -14,7 +14,7 @@ use super::names::PATH_BYTES;
 use super::{Recency, Stat, State, Volume, WINDOW};
 use crate::freshness::{Need, Stamp};
 use crate::remote::Item;
-use crate::tree::{Endpoint, Folder, Inode, Node, Slot, Standing, is_a_name, name_of};
+use crate::tree::{Folder, Inode, Node, Slot, Standing, is_a_name, name_of};
 use crate::{Error, Result};
 
 /// About what a listing takes for each name. A lookup lists the whole folder once single lookups there have taken as long
@@ -33,7 +33,6 @@ pub struct Listed {
     pub name: String,
     pub inode: Inode,
     pub kind: Kind,
-    pub endpoint: Option<Endpoint>,
 }
 
 /// The start of a read of a folder.
@@ -70,8 +69,7 @@ impl Volume {
         let tree = &mut self.state.lock().tree;
         tree.folder_mut(inode).into_iter().for_each(|folder| folder.shown = Some(shown));
         let dots = [(".", inode), ("..", tree.node(inode)?.parent)];
-        let dots =
-            dots.map(|(name, inode)| Listed { name: name.into(), inode, kind: Kind::Folder, endpoint: None });
+        let dots = dots.map(|(name, inode)| Listed { name: name.into(), inode, kind: Kind::Folder });
         Ok(Vec::from_iter(dots.into_iter().chain(names)))
     }
 
@@ -283,8 +281,7 @@ impl State {
     fn names_if_unmixed(&self, inode: Inode) -> Result<Option<Vec<Listed>>> {
         let (path, folder) = self.tree.folder(inode)?;
         let listed = |(name, inode): (&str, _)| {
-            let node = self.tree.node(inode)?;
-            Ok(Listed { name: name.into(), inode, kind: node.attributes.kind, endpoint: node.endpoint })
+            Ok(Listed { name: name.into(), inode, kind: self.tree.node(inode)?.attributes.kind })
         };
         (!folder.is_mixed || self.pending.is_held(path))
             .then(|| folder.children().map(listed).collect())
@@ -305,7 +302,7 @@ impl State {
                     pending.saves().below(&node.path).next().is_some()
                         || self.frozen.iter().any(|path| path.starts_with(&node.path))
                 }
-                Some(node) => node.token.is_some() || node.endpoint.is_some(),
+                Some(node) => node.token.is_some(),
                 None => {
                     folder.slot(name).is_removed
                         && ["", "/"].iter().any(|end| pending.removals().has(&format!("{path}{name}{end}")))

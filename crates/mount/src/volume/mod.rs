@@ -50,7 +50,7 @@ use crate::journal::{Change, Failures, Log, Move, Notice, Spool};
 use crate::lock_table::Lock;
 use crate::pending::Pending;
 use crate::remote::{Holder, Remote};
-use crate::tree::{Endpoint, Inode, Node, ROOT, Standing, Tree};
+use crate::tree::{Inode, Node, ROOT, Standing, Tree};
 use crate::{Error, Result};
 
 /// How long after another's save the mount may still show what was before. The promise is a second.
@@ -148,7 +148,6 @@ pub struct Stat {
     pub changed: Timestamp,
     pub accessed: Option<Timestamp>,
     pub is_unlinked: bool,
-    pub endpoint: Option<Endpoint>,
 }
 
 /// A volume's own tasks, which end when this is dropped.
@@ -302,7 +301,6 @@ impl State {
             changed: node.changed,
             accessed: node.accessed,
             is_unlinked,
-            endpoint: node.endpoint,
         })
     }
 

@@ -7,9 +7,7 @@ use super::{Stat, State, Volume};
 use crate::journal::{Change, Contents, Event, Token};
 use crate::order::SETTLE;
 use crate::remote::{Save, Stored, Turn};
-use crate::tree::{
-    Endpoint, Inode, Node, Standing, folder_of, folders_of, is_a_name, is_within, name_of, wall_time,
-};
+use crate::tree::{Inode, Node, Standing, folder_of, folders_of, is_a_name, is_within, name_of, wall_time};
 use crate::{Error, Result};
 
 pub const NAME_BYTES: usize = 255;
@@ -32,17 +30,13 @@ pub enum New<'a> {
     Link {
         target: &'a [u8],
     },
-    Endpoint {
-        mode: u32,
-        kind: Endpoint,
-    },
 }
 
 impl Volume {
     pub async fn make(&self, parent: Inode, name: &str, new: New<'_>) -> Result<Stat> {
         let _naming = self.naming.read().await;
         let (kind, mode) = match new {
-            New::File { mode, .. } | New::Endpoint { mode, .. } => (Kind::File, mode),
+            New::File { mode, .. } => (Kind::File, mode),
             New::Folder { mode } => (Kind::Folder, mode),
             New::Link { .. } if self.settings.may_save_links => (Kind::Link, 0),
             New::Link { .. } => {
@@ -70,9 +64,6 @@ impl Volume {
                     if claim.is_some_and(|claim| state.add_to_claim(&claim, &node.path)) {
                         return self.make_here(&mut state, parent, node, events);
                     }
-                }
-                (None, New::Endpoint { kind, .. }) => {
-                    return state.add_new(parent, Node { endpoint: Some(kind), ..node });
                 }
                 (None, _) => return self.make_here(&mut state, parent, node, events),
             }
@@ -263,8 +254,7 @@ impl Volume {
     pub(super) fn note_departure(&self, state: &mut State, inode: Inode) -> Result<()> {
         state.touch(inode)?;
         state.note_departure_from_claims(inode)?;
-        let is_endpoint = |(_, child)| state.tree.node(child).is_ok_and(|it| it.endpoint.is_some());
-        let is_empty = state.tree.folder(inode)?.1.children().rev().all(is_endpoint);
+        let is_empty = state.tree.folder(inode)?.1.children().next_back().is_none();
         let node = state.tree.node(inode)?;
         if is_empty && node.stored.is_none() && node.token.is_none() && !node.path.is_empty() {
             let (token, now) = (Token(fastrand::u64(..)), self.remote.now());
@@ -313,7 +303,7 @@ impl State {
     }
 
     fn add_new(&mut self, parent: Inode, mut node: Node) -> Result<Stat> {
-        if node.attributes.kind == Kind::File && node.endpoint.is_none() {
+        if node.attributes.kind == Kind::File {
             (node.opens, node.writers) = (1, 1);
         }
         self.failures.start_afresh(&node.path);

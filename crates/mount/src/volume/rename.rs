@@ -199,12 +199,6 @@ impl Volume {
     fn rename_here(&self, state: &mut State, rename: &Rename, is_folder: bool) -> Result<bool> {
         let Rename { inode, from, to, old_path, new_path, .. } = rename;
         let target = rename.target(state, is_folder)?;
-        if state.tree.node(*inode)?.endpoint.is_some() {
-            if let Some(replaced) = target {
-                self.remove_with(state, replaced, Vec::new())?;
-            }
-            return self.move_unsent_nodes(state, rename).map(|()| true);
-        }
         if is_folder && new_path.starts_with(old_path) {
             return Err(Errno::INVAL.into());
         }
@@ -471,7 +465,7 @@ impl Volume {
             let numbers =
                 moved.get(&node.path).zip(node.stored).filter(|((old, _), stored)| *old == stored.number);
             let stored = numbers.map(|(&(_, number), stored)| Stored { number, ..stored });
-            if stored.is_none() && node.folder.is_none() && node.endpoint.is_none() {
+            if stored.is_none() && node.folder.is_none() {
                 outdated.push((node.parent, name_of(&node.path).to_owned()));
                 continue;
             }
