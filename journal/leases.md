@@ -58,7 +58,7 @@ Asking at each unlock would write SQLite's 32 KiB `-shm` to the journal several 
 | rule | ends | weighed against it |
 |---|---|---|
 | **A lock is of a name.** Whatever changes or moves that name here rests on its lease, whichever inode has it. | [LG1](bugs/LG1.md), [LG6](bugs/LG6.md) | Letting a locked inode keep its name through any save. Programs here would not see the next holder's bytes. |
-| **A save that changes no byte is no rival.** The write is made on top of it, as if it had come first. | [LG3](bugs/LG3.md), [MO5](bugs/MO5.md), [MO6](bugs/MO6.md) | Doing so only under a lease, which was built too. It leaves `touch log; flock lock ...`, where the lock is another file's. The wide rule needs one exception: an empty file that was made exclusively here, since another site may have broken that lock and made its own. |
+| **Under a lock, a save that changes no byte is no rival.** The write is made on top of it, as if it had come first. | [LG3](bugs/LG3.md), [MO5](bugs/MO5.md), [MO6](bugs/MO6.md) | Doing so for every write, which was built too. It also mends `touch log; flock lock ...`, where the lock is another file's. But it narrowed P103 for everyone: a colleague's time or labels went with no word. No exception at all would let a `touch` take SQLite's checkpoint, against P553. |
 | **A lease covers all that it stands for.** It ends only with every closed file saved, and a folder's move takes it before its first request. | [LG2](bugs/LG2.md), [LG4](bugs/LG4.md), [LG5](bugs/LG5.md), [MO7](bugs/MO7.md), [MO8](bugs/MO8.md) | See those pages. |
 
 [LG7](bugs/LG7.md) and [LG8](bugs/LG8.md) are of shared locks, which take no lease.

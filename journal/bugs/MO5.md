@@ -12,6 +12,8 @@ A change of a saved file begins with the event `KeepsMode`, which holds until a 
 
 A writer that has set a mode too still meets a conflict, even under a lock. Its `fsync` fails, and its bytes are in the copy. Letting either mode win could open a file that the other side had just closed.
 
+It holds only under the file's lock. Without one, P103 makes the `chmod` a conflict.
+
 ## Tests
 
 `anothers_chmod_takes_no_name_from_a_write_that_a_kill_has_left`.

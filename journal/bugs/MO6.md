@@ -1,6 +1,6 @@
 # MO6: another site's `touch` was a rival of an editor's save
 
-**State:** fixed. A model found it.
+**State:** fixed for a lock's holder, and otherwise as promised. A model found it.
 
 ## Cause
 
@@ -8,8 +8,8 @@ A rename kept a copy of its target unless that had the number which the mount ha
 
 ## Fix
 
-A later version with the shown bytes may be replaced too, and is no news. The exception of [LG3](LG3.md) stays, for an empty file that was made exclusively here.
+Under the file's lock, a later version with the shown bytes may be replaced too, and is no news. At first that needed no lock, which narrowed P103: without one, the copy is what Keel promises. The exception of [LG3](LG3.md) stays, for an empty file that was made exclusively here.
 
 ## Tests
 
-`a_rename_onto_a_touched_file_keeps_no_copy_of_the_bytes_that_were_read`.
+`a_holders_rename_onto_a_touched_file_keeps_no_copy_of_the_bytes_that_were_read`.

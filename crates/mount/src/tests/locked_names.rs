@@ -79,12 +79,13 @@ fn a_lock_does_not_pass_on_while_its_holders_files_wait_behind_a_refused_one() {
 }
 
 #[test]
-fn a_save_that_changes_no_byte_sends_no_write_to_a_conflicts_copy() {
+fn a_save_that_changes_no_byte_sends_no_holders_write_to_a_conflicts_copy() {
     for (text, is_seen, mode) in
         [("0", false, None), ("0", true, None), ("", false, Some(0o600)), ("0", true, Some(0o600))]
     {
         with_seeds(5, async |store| {
             let [(here, mine), (there, _)] = two_sites(&store, text).await;
+            here.volume.lock(mine, exclusive(1), None).await.unwrap();
             describe(&there, "f", mode).await;
             if is_seen {
                 pass(1000).await;
@@ -101,12 +102,33 @@ fn a_save_that_changes_no_byte_sends_no_write_to_a_conflicts_copy() {
 }
 
 #[test]
+fn without_a_lock_no_write_or_rename_replaces_a_touch_that_was_not_shown() {
+    for (renames, expected) in [(false, "f=0 f.conflict=0H"), (true, "f=H f.conflict=0")] {
+        with_and_without_guards(5, async |store| {
+            let [(here, mine), (there, _)] = two_sites(&store, "0").await;
+            here.read("f").await.unwrap();
+            describe(&there, "f", None).await;
+            if renames {
+                here.append("new", "H").await;
+                here.rename("new", "f", true).await.unwrap();
+            } else {
+                here.add(mine, "H");
+                assert_eq!(here.volume.sync(mine).await, Err(Error::Conflict));
+            }
+            here.settle().await;
+            assert_eq!(listing(&store), expected);
+        });
+    }
+}
+
+#[test]
 fn a_write_that_follows_anothers_touch_keeps_its_own_mode_and_drops_no_other() {
     for (theirs, is_killed, expected) in
         [(None, false, "f=0H"), (None, true, "f=0 f.conflict=0H"), (Some(0o640), false, "f=0 f.conflict=0H")]
     {
         with_seeds(5, async |store| {
             let [(mut here, mine), (there, _)] = two_sites(&store, "0").await;
+            here.volume.lock(mine, exclusive(1), None).await.unwrap();
             describe(&there, "f", theirs).await;
             here.add(mine, "H");
             here.volume.describe(mine, Description { mode: Some(0o600), ..Default::default() }).unwrap();
@@ -129,6 +151,7 @@ fn anothers_chmod_takes_no_name_from_a_write_that_a_kill_has_left() {
     for (restarts, truncates) in [(1, false), (1, true), (3, false)] {
         with_seeds(5, async |store| {
             let [(mut here, mine), (there, _)] = two_sites(&store, "0").await;
+            here.volume.lock(mine, exclusive(1), None).await.unwrap();
             describe(&there, "f", Some(0o600)).await;
             if truncates {
                 here.volume.describe(mine, Description { size: Some(0), ..Default::default() }).unwrap();
@@ -146,13 +169,14 @@ fn anothers_chmod_takes_no_name_from_a_write_that_a_kill_has_left() {
 }
 
 #[test]
-fn a_rename_onto_a_touched_file_keeps_no_copy_of_the_bytes_that_were_read() {
+fn a_holders_rename_onto_a_touched_file_keeps_no_copy_of_the_bytes_that_were_read() {
     for wait in [0, 50, 200, 500, 1000, 5000] {
         with_and_without_guards(5, async |store| {
             let here = Site::new(&store).await;
             here.save("f", "0").await;
             let there = Site::new(&store).await;
             here.read("f").await.unwrap();
+            here.volume.lock(here.open("f").await.unwrap(), exclusive(1), None).await.unwrap();
             describe(&there, "f", None).await;
             pass(wait).await;
             here.append("new", "H").await;

@@ -347,9 +347,6 @@ impl State {
         let number = |stored: Option<crate::remote::Stored>| stored.map(|stored| stored.number);
         let mut has_new_marker = false;
         let is_locked = slot.inode.is_some_and(|inode| self.locked.contains_key(&inode));
-        let is_anew = item
-            .as_ref()
-            .is_some_and(|it| it.stored.is_some_and(|theirs| self.may_be_made_anew(&it.path, theirs)));
         let agrees = match (slot.inode.map(|inode| self.tree.node_mut(inode)).transpose()?, &item) {
             (Some(node), Some(item)) if node.folder.is_some() && node.path == item.path => {
                 // A recovery may take a marker back to an earlier version.
@@ -362,8 +359,8 @@ impl State {
                 true
             }
             (Some(node), Some(item)) => {
-                // Another's `touch` or `chmod` does not take a file from those who write or lock it.
-                has_new_marker = (is_locked || (node.writers > 0 && !is_anew))
+                // Another's `touch` or `chmod` does not take a file from those who lock it.
+                has_new_marker = is_locked
                     && !is_local
                     && !is_overtaken
                     && item.stored.is_some_and(|theirs| node.is_only_described_by(&item.path, theirs));
@@ -397,10 +394,11 @@ impl State {
             let is_news =
                 slot.stamp.is_some_and(|it| it.ended(Some(reading.stamp)).as_of() + WINDOW >= as_of);
             let mut is_news_until = if is_news { as_of + 2 * WINDOW } else { Duration::ZERO };
-            // The same bytes are no news.
+            // Under a lock, the same bytes are no news.
             if let Some((inode, item)) = slot.inode.zip(item.as_ref())
                 && let (old, Some(theirs)) = (self.tree.node(inode)?, item.stored)
                 && old.is_only_described_by(&item.path, theirs)
+                && self.lock_over(&item.path).is_some()
                 && !self.may_be_made_anew(&item.path, theirs)
             {
                 is_news_until = old.is_news_until;

@@ -234,21 +234,21 @@ impl State {
             })
     }
 
-    /// Whether a write, or any change under a lock, has been overtaken only by a save that changed no byte, as `touch`
-    /// makes. It is then as if that had come first.
+    /// Whether a change under a lock has been overtaken only by a save that changed no byte, as `touch` makes. It is then
+    /// as if that had come first. Without a lock, a version that the mount has not shown is always a conflict.
     fn takes_over(&self, token: Token, theirs: Stored) -> bool {
         let Some(entry @ Entry { change, .. }) = self.pending.get(token) else { return false };
         let node = entry.inode.and_then(|inode| self.tree.node(inode).ok());
         if theirs.content.size == 0 && node.is_some_and(|it| it.was_leased_unsaved && it.stored.is_none()) {
             return true;
         }
-        let (is_same, writes) = match change.replaces {
-            Some(_) => (entry.base == Some(theirs.content), change.contents.unchanged().is_none()),
-            None => (theirs.content.size == 0, change.contents.size() > 0),
-        };
-        if entry.lease().is_none() && self.may_be_made_anew(&change.path, theirs) {
+        if entry.lease().is_none() {
             return false;
         }
+        let is_same = match change.replaces {
+            Some(_) => entry.base == Some(theirs.content),
+            None => theirs.content.size == 0 && change.contents.size() > 0 && !change.is_removal,
+        };
         // Of two new modes, neither is dropped in silence.
         let mode = theirs.attributes.mode;
         let is_one_mode = |node: &Node| match node.stored {
@@ -258,9 +258,7 @@ impl State {
         let modes_agree =
             change.is_removal || change.attributes.mode == mode || node.is_some_and(is_one_mode);
         let are_files = change.attributes.kind == Kind::File && theirs.attributes.kind == Kind::File;
-        let is_wanted =
-            (writes && !change.is_removal) || (entry.lease().is_some() && change.replaces.is_some());
-        is_same && modes_agree && are_files && is_wanted && !entry.is_displaced && !theirs.is_lost
+        is_same && modes_agree && are_files && !entry.is_displaced && !theirs.is_lost
     }
 
     /// Gives a change's node its name back, if another's removal had taken it. `saved` is the version that it has just

@@ -364,7 +364,7 @@ impl Volume {
         Err(Errno::BUSY.into())
     }
 
-    /// The target's latest version, if it has just the bytes of the one that the mount has shown.
+    /// A locked target's latest version, if it has just the bytes of the one that the mount has shown.
     async fn find_touched(
         &self,
         rename: &Rename<'_>,
@@ -372,6 +372,9 @@ impl Volume {
     ) -> Result<Option<VersionNumber>> {
         let Some(shown) = shown.filter(|it| it.attributes.kind == Kind::File) else { return Ok(None) };
         let path = &rename.new_path;
+        if self.state.lock().lock_over(path).is_none() {
+            return Ok(None);
+        }
         let theirs = self.remote.find(path).await?.filter(|item| item.path == *path).and_then(|it| it.stored);
         let theirs = theirs.filter(|it| it.content == shown.content && it.attributes.kind == Kind::File);
         Ok(theirs.filter(|it| !self.state.lock().may_be_made_anew(path, *it)).map(|it| it.number))
