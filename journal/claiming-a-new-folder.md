@@ -22,11 +22,12 @@ Only the last was built.
 ## The rules
 
 - Taking any lease already ended the hold of each new folder that Keel turns out to have. That is the claim's check. Pending removals in the folder are saved first, or `rm -r d; mkdir d` would take its own old files for another site's.
-- A site for which the folder is not new creates in Keel. From ruleset 4 that save has the guard `Unleased`, so it waits for the claim.
-- The lease lasts until Keel has each file that was made under it, and each file that was closed before a name left the folder. So a lock file that never reached Keel still hands its work on.
+- A site for which the folder is not new creates in Keel. From ruleset 4 that save has the guard `Unleased`, so it waits for the claim. So does a rename to a name that Keel lacks, at any level ([UF7](bugs/UF7.md)).
+- A mount that waits for a claim first saves what is under its own ([UF2](bugs/UF2.md)).
+- The lease lasts until Keel has each file that was made under it, and each file that was closed before a name left the folder while one of those was unsaved ([UF3](bugs/UF3.md)). So a lock file that never reached Keel still hands its work on.
 - It hurries no save. A lock's lease does, which here would end the hold of the archive's next folder.
 - `fsync` ends the claims that are no longer needed, so that `sync d && keel mv` works.
-- A refusal ends it. Other sites' renames wait for a folder's lease with no limit, and a refusal may last for days.
+- A refusal ends it. Other sites' renames wait for a folder's lease with no limit, and a refusal may last for days. So none is taken behind one ([UF9](bugs/UF9.md)).
 
 ## Cost
 
@@ -36,8 +37,8 @@ Whoever can have no lease, such as a guest who may only add, waits for a save at
 
 ## What is left
 
-- At level 3 a claim keeps out only other claims. A mount of 0.3.0 neither claims nor has the guard.
+- At level 3 a claim keeps out only other claims and renames. A mount of 0.3.0 neither claims nor has the guard.
 - Python's mode `x` and S3's `If-None-Match` have no such guard, so they can win a name that a mount has made and not sent. The mount's file then becomes a conflict's copy.
-- The same follows a refusal, or a lease that lapses.
+- The same follows a refusal that comes after the claim, or a lease that lapses.
 - Renames in a new folder are still local, even with `RENAME_NOREPLACE`.
 - The removal of such a lock file does not wait for changes of folders. That would cost `rm -r` of an unpacked tree a round trip for each folder.

@@ -108,7 +108,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PR3](PR3.md): a link's holder cannot `sync` again once a file has changed
 - [PR5](PR5.md): one long name stops every `sync` of its folder, and breaks its zip
 - [PU5a](PU5a.md): an S3 tool's own pattern passes over a link to a folder
-- [PU13](PU13.md): tools stop in a mount for want of a hard link
+- [PU13](PU13.md): tools stop in a mount for want of a named pipe or a hard link
 - [RA2](RA2.md): a leader that works hard and ignores some saves gets them refused
 - [RD2](RD2.md): if a cut-off site's secondary crashes, its users can read nothing
 - [RD4](RD4.md): a few large uploads take a small primary past its memory
@@ -1127,7 +1127,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TL2](TL2.md): `sync --checksum` of a large folder found a damaged file, and said nothing
 - [TL3](TL3.md): a sync of two changes went in several steps, and saved a marker without its output
 - [TL4](TL4.md): an archive that was unpacked in a mount left hard-linked files empty
+- [TL5](TL5.md): a run of another site's touches took the name from a lock holder's write
 - [TL6](TL6.md): `sync --delete` kept a name that had just been removed
+- [TL7](TL7.md): a rename onto a named pipe that failed had already removed the pipe
 - [TL8](TL8.md): after Ctrl-C of `keel mv -r`, nobody could lock a file in that folder for a minute
 - [TO1](TO1.md): `recover --key FILE` left every ring serving nobody
 - [TO2](TO2.md): `salvage` exported the files of a dropped split as the latest
@@ -1148,10 +1150,14 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TR8a](TR8a.md): `unshare` said that a user was out though it could not read her groups
 - [TR9](TR9.md): a running watch deleted files in a project that had been restored under another name
 - [UF1](UF1.md): `restore -r` still stopped half way at the quota
+- [UF2](UF2.md): two mounts that made one new folder waited for each other, for up to a minute
+- [UF3](UF3.md): a claim never ended while files kept being written and removed in its folder
 - [UF4](UF4.md): a move that could not fit ended its folder's shares and links
 - [UF5](UF5.md): under a limit on versions, a move still stopped at the quota
 - [UF6](UF6.md): a zip garbled the letters of a name with a colon
+- [UF7](UF7.md): a rename did not wait for another mount's claim, so two sites won one name
 - [UF8](UF8.md): in a private project, a move still stopped at the quota
+- [UF9](UF9.md): a claim was given behind a refused file, so two sites held one lock file
 - [UP1](UP1.md): status advised erasing what a secondary still served
 - [UP2](UP2.md): nobody could end a revoked user's turn
 - [UP3](UP3.md): `upgrade finish` acted on what it saw before its question
@@ -1214,5 +1220,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XT2](XT2.md): a watch saved half of an open SQLite transaction without its journal
 - [XT3](XT3.md): the site's zip was malformed if a file had over 64 KiB
 - [XT4](XT4.md): `sync` and `cp -r` saved half of a transaction that began during their listing
+- [XT5](XT5.md): SQLite workers left false conflicts' copies, if their parent had once opened the database
 - [ZZ1](ZZ1.md): a passed holder's DuckDB log was saved beside a newer database
 - [ZZ2](ZZ2.md): a passed holder's mapped page took the next holder's file

@@ -282,9 +282,9 @@ impl Remote for Cluster {
         Ok(self.exact.moved_together(files)?)
     }
 
-    async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
+    async fn rename(&self, files: &[Renaming], guards: &[Guard]) -> Result<Vec<VersionNumber>> {
         self.moved_together(files)?;
-        Ok(self.exact.rename(files).await?)
+        Ok(self.exact.rename(files, guards).await?)
     }
 
     /// A private file's move needs a tag, which is made from the stored version.

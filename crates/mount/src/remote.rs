@@ -176,7 +176,8 @@ pub trait Remote: Send + Sync + 'static {
 
     /// Returns each file's new version. It fails with `EXDEV`, and moves nothing, if a file would change rings.
     /// Another holder's lease of a source, or of a folder above it, gives [`Error::Leased`](crate::Error::Leased).
-    async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>>;
+    /// Each request has the guards.
+    async fn rename(&self, files: &[Renaming], guards: &[Guard]) -> Result<Vec<VersionNumber>>;
 
     /// The content by which a move can name this upload's version before that is saved, if it can.
     fn content_to_move(&self, uploaded: &Uploaded) -> Option<Content>;

@@ -447,14 +447,14 @@ impl Exact {
     }
 
     /// Moves files, and returns each one's new version. Each request moves up to 256 of one ring, or none of them. So
-    /// after an error some may have moved, unless there was only one. None moves unless the first does.
-    pub async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
+    /// after an error some may have moved, unless there was only one. None moves unless the first does. Each has the guards.
+    pub async fn rename(&self, files: &[Renaming], guards: &[Guard]) -> Result<Vec<VersionNumber>> {
         let (keel, as_move) = (&self.project.keel, |index: &usize| files[*index].to_move(VersionNumber(0)));
         let mut steps = keel.steps(self.project.record.id, 0..files.len(), as_move)?;
         steps.sort_by_key(|step| !step.contains(&0));
         let request = |step: &Vec<usize>| {
             let files = step.iter().map(|index| &files[*index]).collect();
-            keel.updating(self.rename_together(&keel.user, files, Vec::new(), None))
+            keel.updating(self.rename_together(&keel.user, files, guards.into(), None))
         };
         let mut requests = Vec::from_iter(steps.iter().map(request)).into_iter();
         let Some(first) = requests.next() else { return Ok(Vec::new()) };

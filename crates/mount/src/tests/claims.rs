@@ -1,9 +1,11 @@
 //! Exclusive creates in new folders.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use rustix::io::Errno;
 
-use super::{Site, listing, pass, with_seeds};
+use super::{Site, listing, pass, with_and_without_guards, with_seeds};
 
 #[test]
 fn of_sites_that_make_one_folder_only_one_makes_a_file_in_it_exclusively() {
@@ -115,5 +117,82 @@ fn a_refused_file_does_not_keep_a_folder_claimed() {
         site.volume.close(file, true);
         pass(10_000).await;
         assert!(store.lock().leases.is_empty());
+    });
+}
+
+#[test]
+fn sites_that_have_claims_do_not_wait_for_each_other_to_widen_them() {
+    with_seeds(20, async |store| {
+        let sites = [Site::new(&store).await, Site::new(&store).await];
+        for (site, own) in sites.iter().zip(["out/a", "out/b"]) {
+            site.mkdir("out").await.unwrap();
+            site.mkdir(own).await.unwrap();
+        }
+        for end in ["/data", ".done"] {
+            let creates = sites.iter().zip(["out/a", "out/b"]).map(|(site, own)| async move {
+                site.volume.close(site.create(&format!("{own}{end}"), true).await.unwrap(), true);
+            });
+            tokio::time::timeout(Duration::from_secs(5), join_all(creates)).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn removals_of_other_files_do_not_keep_a_folder_claimed() {
+    with_seeds(5, async |store| {
+        let site = Site::new(&store).await;
+        site.mkdir("d").await.unwrap();
+        let settings = site.create("d/settings", true).await.unwrap();
+        site.volume.close(settings, true);
+        let frames = async {
+            for frame in 0..500 {
+                site.append(&format!("d/{frame}"), "x").await;
+                if frame >= 10 {
+                    site.remove(&format!("d/{}", frame - 10), false).await.unwrap();
+                }
+                pass(40).await;
+            }
+        };
+        let check = async {
+            pass(1000).await;
+            site.volume.sync(settings).await.unwrap();
+            pass(10_000).await;
+            assert!(store.lock().leases.is_empty());
+        };
+        tokio::join!(frames, check);
+    });
+}
+
+#[test]
+fn a_rename_does_not_take_a_name_that_was_made_under_a_claim() {
+    for is_saved in [false, true] {
+        with_and_without_guards(20, async |store| {
+            let (ann, bob) = (Site::new(&store).await, Site::new(&store).await);
+            ann.mkdir("d").await.unwrap();
+            bob.mkdir("d").await.unwrap();
+            let lock = ann.create("d/lock", true).await.unwrap();
+            ann.add(lock, &"A".repeat(10));
+            store.lock().millis_a_byte = 500;
+            ann.volume.close(lock, true);
+            bob.volume.sync(bob.find("d").await.unwrap()).await.unwrap();
+            let mine = bob.append("mine", "B").await;
+            if is_saved {
+                bob.volume.sync(mine).await.unwrap();
+            }
+            assert_eq!(bob.rename("mine", "d/lock", false).await, Err(Errno::EXIST.into()));
+        });
+    }
+}
+
+#[test]
+fn no_claim_is_taken_behind_a_refused_file() {
+    with_seeds(20, async |store| {
+        let site = Site::new(&store).await;
+        store.lock().most_bytes = Some(1);
+        site.volume.sync(site.append("big", "large").await).await.unwrap_err();
+        site.mkdir("d").await.unwrap();
+        assert_eq!(site.create("d/lock", true).await.map_err(|it| it.errno()), Err(Errno::DQUOT));
+        site.remove("big", false).await.unwrap();
+        site.create("d/lock", true).await.unwrap();
     });
 }

@@ -323,7 +323,8 @@ impl Fake {
     async fn rename_in_parts(
         &self,
         files: &[Renaming],
-        guards: Option<&[Guard]>,
+        guards: &[Guard],
+        is_provided: bool,
         after: Option<Request>,
     ) -> Result<Vec<VersionNumber>> {
         self.moved_together(files)?;
@@ -333,12 +334,15 @@ impl Fake {
                 (Some(version), _) | (None, (version, false)) => version,
                 _ => return Err(Error::Conflict),
             };
-            if let Some(guards) = guards {
+            if is_provided {
                 update.push((to.clone(), replaces, Next::Provided(guards.into())));
+            } else if !guards.is_empty() {
+                assert_eq!(guards, [Guard::Unleased(to.clone())]);
+                update.push((to.clone(), replaces, Next::Unleased));
             }
             update.extend([(to, replaces, Next::CopyOf(from.clone())), (from, version, Next::Delete)]);
             numbers.push(VersionNumber(replaces.0 + 1));
-            if guards.is_none()
+            if !is_provided
                 && numbers.len() < files.len()
                 && update.len() == 2 * self.moved_together(files)?
             {
@@ -585,15 +589,19 @@ impl Remote for Fake {
         Ok(files.len().min(self.store.lock().most_moves.unwrap_or(usize::MAX)))
     }
 
-    async fn rename(&self, files: &[Renaming]) -> Result<Vec<VersionNumber>> {
-        self.rename_in_parts(files, None, None).await
+    async fn rename(&self, files: &[Renaming], guards: &[Guard]) -> Result<Vec<VersionNumber>> {
+        self.rename_in_parts(files, guards, false, None).await
     }
 
     fn content_to_move(&self, uploaded: &Uploaded) -> Option<Content> {
         uploaded.downcast_ref::<Bytes>().map(|bytes| Content::of_chunk(bytes))
     }
 
-    fn can_guard(&self, _: &str, guards: &[Guard]) -> bool {
+    fn can_guard(&self, path: &str, guards: &[Guard]) -> bool {
+        // The ring of a file's move has its new name.
+        if let [Guard::Unleased(name)] = guards {
+            return self.can_follow(path, name);
+        }
         let store = self.store.lock();
         !store.checks_no_guards && !store.keeps_no_order && (guards.is_empty() || store.split_at.is_none())
     }
@@ -604,7 +612,7 @@ impl Remote for Fake {
         guards: &[Guard],
         after: Option<Request>,
     ) -> Result<Vec<VersionNumber>> {
-        self.rename_in_parts(files, Some(guards), after).await
+        self.rename_in_parts(files, guards, true, after).await
     }
 }
 

@@ -23,9 +23,12 @@ pub type Claims = BTreeMap<String, Claim>;
 
 #[derive(Default)]
 pub struct Claim {
+    /// Whether Keel has given its lease, so that other sites may be waiting for it.
+    is_granted: bool,
     /// The files that were made exclusively under it, and that Keel may not have yet.
     files: BTreeSet<String>,
-    /// The last close before a name left the folder. If that was a lock file, its next holder must see all those files.
+    /// The last close before a name left the folder while it had such files. If that was a lock file, its next holder must
+    /// see all that was closed.
     follows: u64,
 }
 
@@ -40,13 +43,39 @@ impl Volume {
     pub(super) async fn claim(&self, parent: &str) -> Result<Option<Claimed>> {
         loop {
             let Some(folder) = self.state.lock().folder_to_claim(parent) else { return Ok(None) };
-            match self.lease_to_claim(&folder, parent).await {
+            // The claim would end before Keel had the file.
+            if self.state.lock().refusal_in_line().is_some() {
+                self.state.lock().pending.end_holds(parent);
+                return Ok(None);
+            }
+            let lease = self.lease_to_claim(&folder, parent).await;
+            if let Some(claim) = self.state.lock().claims.get_mut(&folder) {
+                claim.is_granted = lease.is_ok();
+            }
+            match lease {
                 Ok(lease) => return Ok(Some(Claimed { folder, _lease: lease })),
                 Err(error @ Error::Unavailable(_)) => return Err(error),
-                Err(Error::Leased(Rival::Folder)) if folder == parent => pause().await,
+                Err(Error::Leased(Rival::Folder)) if folder == parent => {
+                    self.save_what_is_claimed().await?;
+                    pause().await;
+                }
                 // Another site is at work in it, or this user can have no lease.
                 Err(_) => self.state.lock().pending.end_holds(&folder),
             }
+        }
+    }
+
+    /// A mount that waits for a claim holds back nothing under its own, for which the rival may be waiting.
+    async fn save_what_is_claimed(&self) -> Result<()> {
+        let changes = {
+            let state = self.state.lock();
+            let granted = state.claims.iter().filter(|(_, claim)| claim.is_granted);
+            Vec::from_iter(granted.flat_map(|(folder, _)| state.changes_below(folder)))
+        };
+        match self.flush(changes).await {
+            Err(error @ Error::Unavailable(_)) => Err(error),
+            // A refusal ends the claims too.
+            _ => Ok(()),
         }
     }
 
@@ -127,7 +156,7 @@ impl State {
 
     pub(super) fn note_departure_from_claims(&mut self, parent: Inode) -> Result<()> {
         for folder in folders_of(&self.tree.node(parent)?.path) {
-            if let Some(claim) = self.claims.get_mut(folder) {
+            if let Some(claim) = self.claims.get_mut(folder).filter(|claim| !claim.files.is_empty()) {
                 claim.follows = self.pending.order.last();
             }
         }

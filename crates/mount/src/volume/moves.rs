@@ -39,7 +39,7 @@ impl Volume {
     ) -> Result<Moved> {
         let numbers = match (&files[..], guards) {
             ([], _) => Vec::new(),
-            (files, None) => self.remote.rename(files).await?,
+            (files, None) => self.remote.rename(files, &[]).await?,
             (files, Some(guards)) => self.remote.rename_provided(files, guards, None).await?,
         };
         Ok(Moved::from_iter(

@@ -338,7 +338,9 @@ impl Volume {
                 continue;
             }
             let file = Renaming { replaces: Some(latest), ..rename.of(rename.old_path.clone(), stored)? };
-            match self.move_all(vec![file]).await {
+            let guards = self.guard_free_name(rename, &[]).filter(|_| !is_live).unwrap_or_default();
+            let numbers = self.remote.rename(&[file], &guards).await;
+            match numbers.map(|new| Moved::from([(rename.old_path.clone(), (stored.number, new[0]))])) {
                 Err(Error::Conflict) => match self.remote.latest(&rename.old_path).await? {
                     (_, false) => return Err(Errno::NOENT.into()),
                     (latest, _) if latest != stored.number => return Err(Errno::STALE.into()),

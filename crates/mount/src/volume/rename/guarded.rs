@@ -101,20 +101,34 @@ impl Volume {
         Some(guards).filter(|guards| self.remote.can_guard(&rename.old_path, guards))
     }
 
-    /// The latest version at a file's new name. It is a conflict unless the file may replace that with no copy.
-    async fn version_to_replace(&self, rename: &Rename<'_>) -> Result<VersionNumber> {
+    /// The latest version at a file's new name, and these guards with any that the name needs. It is a conflict unless the
+    /// file may replace that version with no copy.
+    async fn version_to_replace(
+        &self,
+        rename: &Rename<'_>,
+        guards: &[Guard],
+    ) -> Result<(VersionNumber, Vec<Guard>)> {
         let may_go = self.shown_target(rename).0.map(|it| it.number);
         match self.remote.latest(&rename.new_path).await? {
             (latest, true) if !rename.may_replace || may_go != Some(latest) => Err(Error::Conflict),
-            (latest, _) => Ok(latest),
+            (latest, true) => Ok((latest, guards.into())),
+            (latest, false) => Ok((latest, self.guard_free_name(rename, guards).ok_or(Error::Conflict)?)),
         }
+    }
+
+    /// Adds to these guards the one for a new name that Keel does not have. Another mount may have made it under a
+    /// [claim](crate::volume::claims). `None` if the ring cannot check them.
+    pub(super) fn guard_free_name(&self, rename: &Rename<'_>, guards: &[Guard]) -> Option<Vec<Guard>> {
+        let guards = [guards, &[Guard::Unleased(rename.new_path.clone())]].concat();
+        self.remote.can_guard(&rename.old_path, &guards).then_some(guards)
     }
 
     async fn move_file_provided(&self, rename: &Rename<'_>, guards: &[Guard]) -> Result<Moved> {
         let file = rename.of(rename.old_path.clone(), self.version_to_move(rename)?)?;
-        let files = vec![Renaming { replaces: Some(self.version_to_replace(rename).await?), ..file }];
+        let (replaces, guards) = self.version_to_replace(rename, guards).await?;
+        let files = vec![Renaming { replaces: Some(replaces), ..file }];
         self.remote.moved_together(&files)?;
-        self.move_provided(files, Some(guards)).await
+        self.move_provided(files, Some(&guards)).await
     }
 
     async fn move_folder_provided(&self, rename: &Rename<'_>, guards: &[Guard]) -> Result<Moved> {
@@ -138,13 +152,14 @@ impl Volume {
             Source::Saved(stored) => (stored.number, stored.content),
             Source::Coming(_, coming) => (coming.number, coming.content),
         };
+        let (replaces, guards) = self.version_to_replace(rename, &guards).await.ok()?;
         let file = Renaming {
             from: old_path.clone(),
             version,
             content,
             kind: Kind::File,
             to: new_path.clone(),
-            replaces: Some(self.version_to_replace(rename).await.ok()?),
+            replaces: Some(replaces),
         };
         let numbers = match self.remote.rename_provided(&[file], &guards, Some(earlier)).await {
             Ok(numbers) => numbers,
