@@ -578,9 +578,10 @@ fn with_backups_of_removed_servers() -> Installation {
     for verb in ["drain", "remove"] {
         succeeds(&mut cluster.order(&[&[verb], &OLD[..]].concat()));
     }
-    cluster.keel("ada", &["status"]).output().unwrap();
-    eventually("all know of the removals", || {
-        NEW.iter().chain(&["ada"]).all(|name| directory_of(&cluster, name).departed.len() == 4)
+    let status = cluster.keel("ada", &["status"]).output().unwrap();
+    assert_eq!(directory_of(&cluster, "ada").departed.len(), 4, "{status:?}");
+    eventually("the new servers know of the removals", || {
+        NEW.iter().all(|name| directory_of(&cluster, name).departed.len() == 4)
     });
     NEW.iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     cluster
