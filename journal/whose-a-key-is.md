@@ -32,14 +32,15 @@ It is in the client, so it works at level 3 too.
 - **A token with no date** is refused after a sign-out, since he can remove `max_age` too.
 - **A provider that never dates one** would then shut her out for good. So a sign-out is noted only if one of its sessions was dated.
 - **Seconds.** A sign-in right after a sign-out would have the same `auth_time`, so the sign-out waits for the second to end.
-- **A key that has ended** counts as a sign-out, as of its sessions' authentications. Otherwise the stolen browser would sign in again on the provider's memory, and get her next key.
-
-Not covered: a sign-out from a page whose session has ended already. The site then knows no account, and only that browser's cookie asks for the password.
+- **A key that has ended** counts as a sign-out, as of the latest authentication that used it, which is on disk. Otherwise the stolen browser would sign in again on the provider's memory, and get her next key.
+- **A page whose session has ended** still names its account, by a second cookie that the site's key seals ([UR1](bugs/UR1.md)).
+- **What a session began** ends too: its requests, and its unused invitations ([UR3](bugs/UR3.md)).
 
 ## After a recovery
 
 To accept the loss for her would have been simplest, and would break the promise that whoever saw a dropped save is told. So the site repeats her removals with a copy of her floors, and she accepts the loss herself.
 It keeps no record of what it has repeated. Each repetition is guarded by the moment of her decision, so it goes through all accounts at each start.
+It enrols nobody again by itself, and whoever comes back is outside the group ([UR4](bugs/UR4.md)).
 
 ## Next
 

@@ -12,7 +12,7 @@ A model found it, by reading the manual's own warning.
 
 ## Fix
 
-The site does not start without it, or `admit_every_account = true`. A provider on loopback is exempt, since no other machine's browser can reach it.
+The site does not start without it. A required `iss` admits every account ([UO3](UO3.md)). A provider on loopback is exempt, since no other machine's browser can reach it.
 
 ## Cost
 

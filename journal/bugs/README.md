@@ -121,10 +121,10 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TL9](TL9.md): an adder's folder of mode 700 comes back as 755 if a split runs through it
 - [TO7](TO7.md): after a repeated `rotate`, the catalog refuses `recover` if a ring that kept the lost one had split
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
+- [UR5a](UR5a.md): removals by a site key that a restore has lost wait for her next invitation
 - [UR7](UR7.md): a link outlives a folder whose last file is deleted
 - [WB8](WB8.md): a deleted folder cannot be restored unless the quota has room for it twice
 - [WB11](WB11.md): restoring a folder brings back what had been deleted or renamed before
-- [WB15](WB15.md): sharing with a name that is nearly right says only that nobody is enrolled so
 - [WB16](WB16.md): small faults of the lab's site
 
 ## Fixed, no bug, or a limit
@@ -1159,6 +1159,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [UF7](UF7.md): a rename did not wait for another mount's claim, so two sites won one name
 - [UF8](UF8.md): in a private project, a move still stopped at the quota
 - [UF9](UF9.md): a claim was given behind a refused file, so two sites held one lock file
+- [UO3](UO3.md): a lab's site could not go back to 0.3.0
 - [UP1](UP1.md): status advised erasing what a secondary still served
 - [UP2](UP2.md): nobody could end a revoked user's turn
 - [UP3](UP3.md): `upgrade finish` acted on what it saw before its question
@@ -1166,6 +1167,12 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [UP5](UP5.md): the collector deleted a live version's chunks while its index was away
 - [UP6](UP6.md): the upgrade page failed a new operator
 - [UP10](UP10.md): `keel restore` put an old database beside a later log
+- [UR1](UR1.md): a sign-out from an old page ended nothing
+- [UR2](UR2.md): a lost browser got her next key, if the site had restarted
+- [UR3](UR3.md): a machine that a lost browser had invited joined after the sign-out
+- [UR4](UR4.md): after a restore, the site put a removed person back into the group
+- [UR5](UR5.md): whoever got her key since the backup was not told of her lost saves
+- [UR6](UR6.md): an erased private project came back with its members
 - [US1](US1.md): a watch never sent a growing HDF5 or WAV file, and did not name it
 - [US2](US2.md): the changelog offered `--keep-going` to a watch, which refused it
 - [US3](US3.md): `--every` no longer limited a watch's versions
@@ -1185,6 +1192,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [WB12](WB12.md): the page of devices had no way to end a lost browser
 - [WB13](WB13.md): a rename to a name that was taken said only that something had got there first
 - [WB14](WB14.md): a drop box's page went on showing the room that it had at first
+- [WB15](WB15.md): sharing with a name that was nearly right said only that nobody is enrolled so
 - [WN1](WN1.md): an editor's save replaced a version that the mount had never opened
 - [WN1a](WN1a.md): an editor that had only written a file replaced a colleague's later version
 - [WN2](WN2.md): the next sync made the deletes that a watch had held back

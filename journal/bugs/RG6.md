@@ -12,7 +12,7 @@ The new profile took the old one's path, and the old sessions stayed.
 
 ## Fix
 
-No path is used for a second key. A key's sessions end when the site finds that it has ended, at a sign-in or by a check beside her requests. Their authentications count no more. An error that asks for `project forget` has a button.
+Each key is used through a path of its own ([UO3](UO3.md)). A key's sessions end when the site finds that it has ended, at a sign-in or by a check beside her requests. Their authentications count no more. An error that asks for `project forget` has a button.
 
 ## Cost
 

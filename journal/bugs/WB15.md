@@ -1,6 +1,6 @@
-# WB15: sharing with a name that is nearly right says only that nobody is enrolled so
+# WB15: sharing with a name that was nearly right said only that nobody is enrolled so
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -8,12 +8,16 @@ A model found it, in a browser. It shared with `bob` and `Bob@Demo-Lab` for `bob
 
 ## Cause
 
-Names are compared exactly, and `nobody_is` in `client/src/handle/person.rs` gives no hint. `forms::share` shows the form again only for a whole project.
+Names are compared exactly, and the error gave no hint. `forms::share` showed the form again only for a whole project.
 
 ## Fix
 
-None has been tried.
+The error gives the names that differ only in case or by their group. It shares with none of them. A folder's form comes back as it was filled in.
+
+## Cost
+
+Such an error lists the users once more.
 
 ## Tests
 
-`audit/bugs/WB15.sh`, which is expected to fail. It shows only the case of a letter.
+`test_a_name_that_is_nearly_right_brings_the_folders_form_back_with_the_right_one`, in `web/tests/test_guests.py`.

@@ -18,8 +18,8 @@ A model found them, in a browser.
 
 ## Fix
 
-Only the last is fixed. The first has been seen again since, and the other three were not tried again.
+The last is fixed, and so is the first wherever the page's script runs: it turns a reload into a plain visit. The other three were not tried again.
 
 ## Tests
 
-`audit/bugs/WB16.sh`, which is expected to fail. It shows the first. `test_an_upload_that_a_proxy_answers_with_its_own_page_is_not_left_waiting` has the last.
+`audit/bugs/WB16.sh`, which is expected to fail. It shows the first, with no script. `test_a_reload_makes_no_second_link` has it in a browser, and `test_an_upload_that_a_proxy_answers_with_its_own_page_is_not_left_waiting` has the last.

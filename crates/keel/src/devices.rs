@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_client::{Error as Cause, LiveDevice, Recency, printable};
+use keel_proof::catalog::user_key;
 use keel_proof::device::DeviceInvitation;
-use keel_proof::{DirectoryFile, Document, EpochChange, PublicKey, Refusal, SiteId};
+use keel_proof::{DirectoryFile, Document, EpochChange, Key, Op, ProjectId, PublicKey, Refusal, SiteId};
 
 use crate::raw::require_all_rings;
 use crate::{Error, Keel, Result};
@@ -79,6 +80,39 @@ impl Keel {
             site: self.site(),
             invitation: user.invite_ticket(self.person(), ticket),
         })
+    }
+
+    /// Nobody can join with this ticket any more. A device that has joined with it stays.
+    pub async fn withdraw_invitation(&self, ticket: PublicKey) -> Result<()> {
+        let user = &self.0.user;
+        let withdraw = async {
+            match user.devices_of(self.person(), Recency::Fresh).await {
+                // She has given a device's key for a ticket, and that device is not to end.
+                Ok(devices) if devices.live.contains(&ticket) => return Ok(()),
+                Err(Cause::NotEnrolled) => return Ok(()),
+                devices => devices?,
+            };
+            // The catalog has one list of a person's spent tickets and keys. It adds only a key that is nobody's.
+            let update = user.prepare(Key::new(ProjectId::CATALOG, ""), Op::EndDevice(ticket))?;
+            match user.submit(&update).await.and_then(|outcome| outcome.saved()) {
+                // Its invitations have ended with this key.
+                Err(Cause::Refused(Refusal::Denied) | Cause::NotEnrolled) => return Ok(()),
+                // She can add no more devices.
+                Err(Cause::Refused(Refusal::Quota)) => return Ok(()),
+                saved => saved?,
+            };
+            let known = tokio::try_join!(
+                user.record(user_key(&ticket), Recency::Fresh),
+                user.device(ticket, Recency::Fresh)
+            )?;
+            match known {
+                (None, None) => Ok(()),
+                _ => Err(Error::usage(
+                    "an invitation was made out to someone's key, and cannot be withdrawn".into(),
+                )),
+            }
+        };
+        self.0.updating(Box::pin(withdraw)).await
     }
 
     /// The key of the user's device that has this name, or whose key begins so. A name or a whole key may be of one that has ended.

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::Stream;
 use keel_client::{Attributes, Error, FloorStore, Kind, Md5, Pick, Recency, Staged, User};
-pub use keel_client::{EndedRight, folded_name, is_named_like_a_lease, is_plain_path};
+pub use keel_client::{EndedRight, Erasure, folded_name, is_named_like_a_lease, is_plain_path};
 pub use keel_client::{Error as Cause, PrivacyError, Profile};
 use keel_proof::content::{CHUNK_BYTES, Content};
 use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, SecretKey, Version};

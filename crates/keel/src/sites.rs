@@ -19,6 +19,11 @@ pub struct Recoveries {
 }
 
 impl Recoveries {
+    /// Whether the catalog has ever had one.
+    pub fn is_any_of_the_catalog(&self) -> bool {
+        self.eras.iter().any(|(ring, ..)| *ring == RingId::CATALOG)
+    }
+
     /// Whether any ring has ever had one.
     pub fn are_any(&self) -> bool {
         !self.eras.is_empty()

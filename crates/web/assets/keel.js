@@ -344,6 +344,9 @@ addEventListener("click", ({ target }) => {
   if (opener) document.getElementById(opener.dataset.opens).click();
 });
 
+// A reload would send the form again, and make a second link. It now gets the page that has the form.
+if (document.querySelector("[data-shown-once]")) history.replaceState(null, "", location.href);
+
 // A second click would cut the first one's request off, and then meet its result.
 let sentForms = new WeakSet();
 addEventListener("pageshow", () => (sentForms = new WeakSet()));

@@ -17,6 +17,7 @@ use serde::Deserialize;
 
 use crate::bounds::Turns;
 use crate::failure::{Failure, Result};
+use crate::invitations::Invitations;
 use crate::links::{Links, ProjectLinks};
 use keel_admin::monitor::Monitor;
 
@@ -50,6 +51,7 @@ pub struct Account {
     /// The start of the path of all her pages.
     prefix: String,
     pub terms: Option<Arc<Terms>>,
+    pub invitations: Invitations,
     /// The name under which the user is enrolled, once it has been read from the catalog.
     pub name: OnceLock<String>,
     /// The cluster's monitor, which all accounts share.
@@ -86,6 +88,7 @@ impl Host {
 
     pub fn account(&self, handle: Handle, prefix: String, terms: Option<Arc<Terms>>) -> Account {
         Account {
+            invitations: Invitations::of(&handle.profile),
             keel: handle.into(),
             budget: self.budget.for_another(),
             turns: self.turns.for_another().into(),
@@ -113,6 +116,11 @@ impl Terms {
         }
         welcomes.insert(new.inviter, welcome);
         Ok(())
+    }
+
+    /// Drops what this key has offered.
+    pub fn withdraw(&self, inviter: PublicKey) {
+        self.welcomes.lock().remove(&inviter);
     }
 
     pub fn welcome_for(&self, ticket: PublicKey) -> Option<String> {

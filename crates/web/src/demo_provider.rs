@@ -112,7 +112,6 @@ impl DemoProvider {
             client_secret: self.provider.password.clone(),
             scopes: Vec::new(),
             require: Default::default(),
-            admit_every_account: true,
         }
     }
 }

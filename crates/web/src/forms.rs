@@ -131,7 +131,9 @@ pub async fn add_device(
     let ticket = String::from_iter(form.code.split_whitespace()).parse();
     let ticket =
         ticket.map_err(|_| Failure::malformed("the code has 64 digits and letters; copy all of it"))?;
-    terms.offer(account.keel.welcome(ticket).await?)?;
+    let welcome = account.keel.welcome(ticket).await?;
+    account.invitations.note(ticket)?;
+    terms.offer(welcome)?;
     Ok(Redirect::to(&format!("{}?invited", account.links().devices())))
 }
 
@@ -203,12 +205,14 @@ pub async fn share(target: Target, Form(form): Form<Grant>) -> Result<Response> 
     let who = form.who.trim();
     let right = form.right.right();
     let mut grant = match target.project.plan_grant(who, right, Intent::Unknowing).await {
-        // The page of people has only the form for the whole project, and with no end.
-        Err(error) if error.claimed_key().is_some() || !target.path().is_empty() || form.days > 0 => {
-            return Err(error.into());
-        }
+        Err(error) if error.claimed_key().is_some() => return Err(error.into()),
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Invalid) => {
-            let page = pages::people_after_a_slip(&target, who, right, &error).await?;
+            let slip = pages::Slip { who, right, days: form.days, error: &error };
+            // The page of people has only the form for the whole project, and with no end.
+            let page = match target.path().is_empty() && form.days == 0 {
+                true => pages::people_after_a_slip(&target, slip).await?,
+                false => pages::sharing_after_a_slip(&target, slip).await?,
+            };
             return Ok((Failure::status_of(&error), page).into_response());
         }
         grant => grant?.in_folder(target.path()),

@@ -23,6 +23,7 @@ mod fetch;
 mod folders;
 mod forms;
 mod guard;
+mod invitations;
 mod lab;
 mod links;
 mod login;

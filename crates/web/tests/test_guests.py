@@ -206,3 +206,30 @@ def test_a_guest_works_in_the_folder_that_was_shared_with_her(cluster, browser, 
     eventually("one folder alone", lambda: "/secret/" in (shown := browser.text("table")) and "/open/" not in shown)
     browser.get(guests_page.replace("opener", "open/newer"))
     browser.shows("Not allowed")
+
+
+def test_a_name_that_is_nearly_right_brings_the_folders_form_back_with_the_right_one(
+    cluster, browser, project, tmp_path
+):
+    cluster.enrol(f"{project}@lab", tmp_path)
+    cluster.keel("cp", "-", f"keel://{project}/paper/draft", stdin=b"draft")
+    browser.refresh()
+    browser.press("paper")
+    browser.press("Share")
+    browser.find("#right").send_keys("Write")
+    browser.find("#days").send_keys("a week")
+    browser.find("#who").send_keys(project.upper(), Keys.ENTER)
+    browser.shows(f"the nearest is {project}@lab")
+    kept = [browser.find(it).get_attribute("value") for it in ["#who", "#right", "#days"]]
+    assert kept == [project.upper(), "write", "7"]
+    assert f"{project}@lab".encode() not in cluster.keel("project", "members", project)
+
+
+def test_a_reload_makes_no_second_link(cluster, browser, project):
+    browser.press("Share")
+    browser.press("Make the link")
+    browser.shows("Your link")
+    eventually("the page's script", lambda: browser.execute_script("return document.readyState") == "complete")
+    browser.refresh()
+    browser.shows("Make a link")
+    assert len(cluster.keel("--json", "link", "ls", project).splitlines()) == 1

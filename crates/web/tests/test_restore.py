@@ -7,10 +7,17 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness import eventually
-from test_sign_in import log_in, member
+import pytest
+from harness import Cluster, eventually
+from test_sign_in import invite_site, log_in, member
 
 from lab import Client, Lab, demo_provider
+
+
+@pytest.fixture
+def cluster():
+    with Cluster("keel", "demo") as cluster:
+        yield cluster
 
 
 class Servers:
@@ -82,3 +89,52 @@ def test_the_site_repeats_its_peoples_lost_removals_and_lets_them_accept_the_los
         assert "thesis may be gone" in ada.ask(re.search(r'action="([^"]*)"', failure.text)[1], {}).text
         assert ada.ask("/projects/thesis/content?path=old").body == b"old"
         assert "bob@lab" not in ada.ask("/projects/thesis/people").text and "laptop" not in ada.ask("/devices").text
+
+
+def test_whoever_joined_since_the_backup_is_told_of_her_loss_and_gets_no_lost_membership(cluster, tmp_path):
+    def code(*words, **environment):
+        return subprocess.run(["keel", *words], env=cluster.environment | environment, capture_output=True).returncode
+
+    site = Lab(cluster, tmp_path, "lab")
+    site.start_site("site", demo_provider(cluster))
+    li = {"KEEL_HOME": str(cluster.enrol("li", tmp_path))}
+    cluster.keel("admin", "group", "lab", "--manager", "li", "--yes")
+    cluster.keel("project", "create", "reef", **li)
+    cluster.keel("share", "reef", "@lab", **li)
+    cluster.keel("cp", "-", "keel://reef/paper", stdin=b"old", **li)
+    paper = "/projects/reef/content?path=paper"
+
+    with contextlib.closing(Servers(cluster, tmp_path / "backups")) as servers:
+        servers.back_up()
+        servers.start()
+        eventually("the servers", lambda: code("status", "--full", "100") == 0)
+        assert [member(site, name).ask(paper).body for name in ["max", "eve"]] == [b"old", b"old"]
+        assert invite_site(site, "li", li, tmp_path).status == 303
+        assert member(site, "li").ask(f"{paper}&latest=1", b"new", "PUT").status == 200
+        cluster.keel("group", "remove", "lab", "max@lab", **li)
+        cluster.keel("group", "end-devices", "lab", "eve@lab", "--yes", **li)
+        # The site's key for Li must not come back by itself, as it would within its invitation's hour.
+        cluster.keel("device", "rm", member(site, "li").key(), "--yes", **li)
+        site.process.kill()
+        servers.restore()
+        eventually("a recovery", lambda: code("admin", "recover", "--yes") == 0)
+        cluster.keel("accept-loss")
+        cluster.keel("accept-loss", **li)
+        site.restart()
+        cluster.keel("admin", "confirm", "--yes")
+
+        def after_the_loss(name):
+            client = member(site, name)
+            client.ask("/accept-loss", {})
+            return client.ask(paper)
+
+        assert [after_the_loss(name).status for name in ["max", "eve"]] == [403, 403]
+        cluster.keel("accept-loss", **li)
+        assert "has been ended" in Client(site).sign_in("eve").text
+        cluster.keel("group", "add", "lab", "max@lab", **li)
+        site.restart()
+        assert after_the_loss("max").body == b"old"
+
+        assert invite_site(site, "li", li, tmp_path).status == 303
+        failure = member(site, "li").ask(paper)
+        assert failure.status == 502 and "may be lost" in failure.text

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import http.client
 import http.server
 import json
 import re
@@ -110,14 +111,19 @@ def test_a_key_that_she_has_ended_takes_its_sessions_along_and_a_leaver_stays_ou
     stolen = member(site, "ada")
     stolen.ask("/projects", {"name": site.group, "home": "hamburg"})
     laptop = log_in(site, stolen, tmp_path / "laptop")
-    cluster.keel("device", "rm", stolen.key(), "--yes", **laptop)
+    first = stolen.key()
+    cluster.keel("device", "rm", first, "--yes", **laptop)
     # Her authentication must be later than the stolen session's, and a provider counts whole seconds.
     time.sleep(1)
     ada = member(site, "ada")
     assert [it.ask(f"/projects/{site.group}").status for it in [ada, stolen]] == [200, 403]
     assert stolen.ask("/devices", {"code": "ab" * 32}).status == 403
     assert "not signed in" in stolen.ask("/cluster").text
-    assert sorted(it.suffix for it in (site.profile / "people").iterdir()) == ["", ".2"], "a path had two keys"
+    # As in 0.3.0, to which a site can go back, the account's own folder has her newest key.
+    held = {it.suffix: it for it in (site.profile / "people").iterdir()}
+    assert sorted(held) == ["", f".{first:.16}"]
+    paths = {it.name: it.resolve() for it in (site.profile / "by-key").iterdir()}
+    assert paths == {ada.key(): held[""], first: held[f".{first:.16}"]}, "a path had two keys"
 
     cluster.keel("group", "end-devices", site.group, f"ada@{site.group}", "--yes", KEEL_HOME=str(site.profile))
     assert ada.ask(f"/projects/{site.group}").status == 403
@@ -132,8 +138,9 @@ def invite_site(site, name, own, tmp_path):
     """Returns the last answer."""
     site.cluster.keel("device", "invite", "--out", tmp_path / "device.invite", **own)
     client = Client(site)
-    welcome = client.ask(client.visit_provider(name)).to
-    return client.ask(welcome, {"invitation": (tmp_path / "device.invite").read_text()})
+    welcome = client.ask(client.visit_provider(name))
+    assert welcome.to, welcome.text
+    return client.ask(welcome.to, {"invitation": (tmp_path / "device.invite").read_text()})
 
 
 def test_an_account_that_invited_a_site_belongs_to_its_person_for_good(cluster, site, tmp_path):
@@ -366,6 +373,100 @@ def test_an_attempt_works_once_and_after_a_sign_out_only_a_later_authentication_
             assert come_back(other, asked, key, **claims).status == other.ask("/projects").status == 403
         later = come_back(other, other.ask("/sign-in").to, key, auth_time=int(time.time()))
         assert later.to == f"{lab.url}/projects"
+
+
+def join_at_careless_provider(lab, issuer, key, remembered):
+    lab.start_site(
+        f"{lab.group}-site", {"issuer": issuer, "client_id": "keel", "client_secret": "s", "require.iss": issuer}
+    )
+    ada = Client(lab)
+    assert ada.ask(come_back(ada, ada.ask("/sign-in").to, key, auth_time=remembered).to, {}).status == 303
+    return ada
+
+
+def gets_in(lab, key, **claims):
+    client = Client(lab)
+    come_back(client, client.ask("/sign-in").to, key, **claims)
+    return client.ask("/projects").status == 200
+
+
+def test_a_sign_out_holds_from_a_page_whose_session_has_ended(lab):
+    with careless_provider() as (issuer, [key]):
+        remembered = int(time.time()) - 60
+        ada = join_at_careless_provider(lab, issuer, key, remembered)
+        cookies = "; ".join(f"{it.name}={it.value}" for it in ada.cookies)
+        lab.restart()
+        assert Client(lab).ask("/sign-out", {}, Cookie=cookies.replace(str(remembered), "2000000000")).status == 403
+        assert gets_in(lab, key, auth_time=remembered + 1)
+        assert ada.ask("/sign-out", {}).to == "/"
+        assert not gets_in(lab, key, auth_time=remembered + 1)
+
+        later = Client(lab)
+        come_back(later, later.ask("/sign-in").to, key, auth_time=int(time.time()))
+        assert "so no other was" in Client(lab).ask("/sign-out", {}, Cookie=cookies).text
+        assert later.ask("/projects").status == 200
+
+
+def test_no_authentication_that_has_used_an_ended_key_gets_the_next_after_a_restart(cluster, lab, tmp_path):
+    with careless_provider() as (issuer, [key]):
+        remembered = int(time.time()) - 60
+        lost = join_at_careless_provider(lab, issuer, key, remembered)
+        laptop, held = log_in(lab, lost, tmp_path / "laptop"), lost.key()
+        lab.restart()
+        cluster.keel("device", "rm", held, "--yes", **laptop)
+        assert not gets_in(lab, key, auth_time=remembered)
+        assert gets_in(lab, key, auth_time=int(time.time()))
+
+
+def test_a_sign_out_withdraws_the_invitations_that_no_machine_has_used(cluster, site, tmp_path):
+    lost = member(site, "ada")
+    lost.ask("/projects", {"name": site.group, "home": "hamburg"})
+    laptop = log_in(site, lost, tmp_path / "laptop")
+    environment = cluster.environment | {"KEEL_HOME": str(tmp_path / "his")}
+    welcome = None
+
+    class Keeper(http.server.BaseHTTPRequestHandler):
+        """It stands for a machine that has fetched its invitation, and uses it only later."""
+
+        def do_GET(self):
+            self.send_response(200 if welcome else 204)
+            self.end_headers()
+            self.wfile.write(welcome or b"")
+
+        def log_message(self, *_):
+            pass
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Keeper) as keeper:
+        threading.Thread(target=keeper.serve_forever, daemon=True).start()
+        command = ["keel", "login", f"http://127.0.0.1:{keeper.server_port}", "--device", "his"]
+        pipes = dict(stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        with subprocess.Popen(command, env=environment, **pipes) as login, contextlib.ExitStack() as cleanup:
+            cleanup.callback(login.kill)
+            code = next(line for line in login.stderr if re.fullmatch(r"\s+\w{64}\s", line)).strip()
+            assert lost.ask("/devices", {"code": code}).status == 303
+            fetched = lost.ask(f"/welcome/{code}").body
+            laptops = re.search(rb"[0-9a-f]{64}", cluster.keel("device", "ls", "--json", **laptop).splitlines()[-1])
+            assert lost.ask("/devices", {"code": laptops[0]}).status == 303
+            site.restart()
+            assert member(site, "ada").ask("/sign-out", {}).to == "/"
+            welcome = fetched
+            assert login.wait(PATIENCE_S) != 0, "his machine has joined"
+        keeper.shutdown()
+    assert len(cluster.keel("device", "ls", "--json", **laptop).splitlines()) == 2
+
+
+def test_a_sign_out_ends_the_requests_that_are_under_way(site):
+    lost = member(site, "ada")
+    headers = {"Cookie": "; ".join(f"{it.name}={it.value}" for it in lost.cookies), "Sec-Fetch-Site": "same-origin"}
+    form = b"code=" + b"ab" * 32
+    headers |= {"Content-Type": "application/x-www-form-urlencoded", "Content-Length": len(form)}
+    with contextlib.closing(http.client.HTTPSConnection(site.listen, context=lost.tls, timeout=PATIENCE_S)) as held:
+        held.request("POST", "/devices", form[:-1], headers)
+        assert member(site, "ada").ask("/sign-out", {}).to == "/"
+        with contextlib.suppress(OSError):
+            held.send(form[-1:])
+            assert held.getresponse().status == 403
+    assert lost.ask("/welcome/" + "ab" * 32).status == 204
 
 
 def test_the_demos_lab_needs_no_set_up(cluster, browser):

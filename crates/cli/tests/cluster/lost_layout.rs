@@ -560,6 +560,32 @@ fn accepting_a_loss_repeats_a_removal_after_an_earlier_lowering_and_erases_again
     assert_eq!(said("li"), "nothing that you have seen is lost\n");
 }
 
+#[test]
+fn an_erased_private_project_comes_back_with_only_its_owners() {
+    let cluster = Installation::running();
+    let run = |cluster: &Installation, who: &str, line: &str| {
+        succeeds(&mut cluster.keel(who, &Vec::from_iter(line.split(' '))))
+    };
+    for name in ["li", "eve"] {
+        succeeds(&mut cluster.order(&["invite", name]));
+        run(&cluster, name, &format!("login {name}.invite"));
+    }
+    let eve = keel::raw::Profile::open(cluster.path("eve")).unwrap().key().public();
+    run(&cluster, "li", "project create p --private --no-recovery-key");
+    run(&cluster, "li", &format!("share p {eve}"));
+    let mut cluster = backed_up(cluster);
+    run(&cluster, "li", "project rm --erase-files --erase-history --yes p");
+    restore_and_recover(&mut cluster, &[]);
+    run(&cluster, "li", "accept-loss");
+    run(&cluster, "li", "project confirm p --yes");
+    assert!(!run(&cluster, "li", "project members p").contains("eve"));
+
+    // What has been given since stays.
+    run(&cluster, "li", &format!("share p {eve}"));
+    run(&cluster, "li", "accept-loss");
+    assert!(run(&cluster, "li", "project members p").contains("eve"));
+}
+
 const NEW: [&str; 4] = ["a-2", "b-2", "c-2", "d-2"];
 
 /// Every machine has been replaced and removed since the backups, and the new ones are down.

@@ -43,6 +43,13 @@ fn is_herself(ended: &EndedRight, user: &User) -> bool {
 pub async fn add_device_again(handle: &Handle, report: Report<'_>) -> Result<()> {
     let Some(device) = handle.profile.device() else { return Ok(()) };
     if handle.user.device(device.key(), Recency::Fresh).await?.is_none() {
+        // That would put her into the group again, and her manager may have removed her (rule W30).
+        if device.sign_in().is_some()
+            && handle.user.record(user_key(&device.person()), Recency::Fresh).await?.is_none()
+        {
+            report("a recovery has lost this enrolment; she must sign in at her lab's site again".into());
+            return Ok(());
+        }
         let advice = "add it again, with a new `keel device invite` and `keel login --device`, and then run this again";
         require_all_rings(handle.user.add_device(device).await.about(advice)?)?;
         report("a recovery had lost this device; it is one of yours again".into());
@@ -55,6 +62,12 @@ async fn end_keys_again(ended: &EndedRight, user: &User, report: Report<'_>) -> 
     let key = ended.member;
     let missed = if ended.place == PlaceOfRight::Cluster {
         let record = user.record(user_key(&key), Recency::Fresh).await?;
+        if record.is_none() {
+            report(format!(
+                "a recovery has lost the enrolment of {key:.8}, whom you had ended. If she joins at a lab's site again, she \
+                 is in no group; run this again then, to end her"
+            ));
+        }
         if !matches!(record, Some(Record::User(person)) if !person.revoked) {
             return Ok(());
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Access, AddedKeys, Certified, Error as Cause, Identity, IdentityKind, Recency};
-use keel_client::{MemberList, printable, tidy_name};
+use keel_client::{MemberList, folded_name, printable, tidy_name};
 use keel_proof::grant::{GrantChange, MOST_GRANTS};
 use keel_proof::{Key, Outcome, PublicKey, Refusal, Right, Takeover, Time};
 
@@ -13,6 +13,9 @@ use crate::plan::{Consent, Intent};
 use crate::{Error, Project, Result};
 
 const LOOKUPS_AT_ONCE: usize = 64;
+
+/// The most names that an error suggests.
+const NEAR_NAMES: usize = 5;
 
 /// A change of one user's or group's own right, which has been worked out and not yet made.
 #[must_use = "nothing changes without `run`"]
@@ -117,6 +120,12 @@ impl Project {
             }
             user.key_named(who).await
         };
+        let key = async {
+            match key.await {
+                Err(Cause::NotFound(why)) => Err(Cause::NotFound(self.with_near_names(who, why).await)),
+                key => key,
+            }
+        };
         let (key, rights) = self.keel.remembering(async { tokio::try_join!(key, rights) }).await?;
         // Whoever controls the catalog could put their own key under a colleague's name.
         if self.is_private() && who.parse() != Ok(key) {
@@ -144,6 +153,20 @@ impl Project {
             right,
             added_keys: None,
         })
+    }
+
+    /// Adds the names that differ from `who` only in case, or by their group. A guess never gets a right by itself.
+    async fn with_near_names(&self, who: &str, why: String) -> String {
+        let Ok(users) = self.keel.user.client().users(Recency::NEVER_BACKWARD).await else { return why };
+        let wanted = folded_name(who);
+        let is_near = |name: &str| name == wanted || name.rsplit_once('@').is_some_and(|it| it.0 == wanted);
+        let near = users.iter().filter(|user| !user.revoked && is_near(&folded_name(&user.name)));
+        let near = Vec::from_iter(near.take(NEAR_NAMES).map(|user| printable(&user.name).to_string()));
+        if near.is_empty() {
+            why
+        } else {
+            format!("nobody is enrolled as {who:?}; the nearest is {}", near.join(", or "))
+        }
     }
 }
 

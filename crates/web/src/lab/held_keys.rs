@@ -1,94 +1,171 @@
 //! Where the site keeps the keys that it holds. Each is a profile in `people/` of the site's own.
 //!
-//! An account's first key is in `ACCOUNT`, and its later ones in `ACCOUNT.2` and so on. No path is used for a second key,
-//! so a request of one that has ended cannot write into the next one's profile. An heir may still need an ended key.
+//! An account's newest key is in `ACCOUNT`, and each earlier one in `ACCOUNT.KEY`, since an heir may still need it.
+//! A profile is used only through its link in `by-key/`, so a request of an ended key cannot write into the next one's.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use axum::http::StatusCode;
-use keel::Keel;
-use keel::raw::{EndedRight, Profile};
+use keel::raw::{EndedRight, Erasure, Handle, Profile};
 use keel_proof::device::Device;
 use keel_proof::{Hash, SecretKey};
 
 use crate::failure::{Failure, Result};
 
-pub struct HeldKeys(PathBuf);
+/// The extension of a profile that is being written.
+const DRAFT: &str = "new";
+
+/// A key's folder has this file until the site has taken its person out of the group.
+const OUTSIDE: &str = "outside-the-group";
+
+/// Whether someone's enrolment leaves her in the site's group.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Standing {
+    AsItIs,
+    Outside,
+}
+
+/// ⚠ Whoever calls a method for an account must hold that account's lock.
+pub struct HeldKeys {
+    site: Handle,
+    people: PathBuf,
+    links: PathBuf,
+}
 
 impl HeldKeys {
-    pub fn of(site: &Profile) -> Self {
-        Self(site.folder().join("people"))
+    pub fn of(site: Handle) -> Self {
+        let folder = site.profile.folder();
+        Self { people: folder.join("people"), links: folder.join("by-key"), site }
     }
 
     pub fn accounts(&self) -> Result<BTreeSet<Hash>> {
-        let mut accounts = BTreeSet::new();
-        if self.0.try_exists().map_err(cannot_keep)? {
-            for entry in fs::read_dir(&self.0).map_err(cannot_keep)? {
-                let name = entry.map_err(cannot_keep)?.file_name();
-                accounts.extend(name.to_str().and_then(|name| name.parse::<Hash>().ok()));
-            }
-        }
-        Ok(accounts)
+        Ok(self.folders().map_err(cannot_keep)?.iter().filter_map(|folder| account_in(folder)).collect())
     }
 
-    /// The folders of this account's keys, oldest first.
-    pub fn folders_of(&self, account: Hash) -> Result<Vec<PathBuf>> {
-        let mut folders = Vec::new();
-        while self.folder(account, folders.len()).try_exists().map_err(cannot_keep)? {
-            folders.push(self.folder(account, folders.len()));
+    /// This account's keys, oldest first. They are only to be read.
+    pub fn all_of(&self, account: Hash) -> Result<Vec<Profile>> {
+        let mut all = Vec::new();
+        for folder in self.folders().map_err(cannot_keep)? {
+            if account_in(&folder) == Some(account) {
+                all.push(Profile::open(folder)?);
+            }
         }
-        Ok(folders)
+        all.sort_by_key(|it| {
+            (it.folder().extension().is_none(), it.device().map(|it| it.invitation.expires))
+        });
+        Ok(all)
     }
 
     pub fn newest_of(&self, account: Hash) -> Result<Option<Profile>> {
-        Ok(self.folders_of(account)?.pop().map(Profile::open).transpose()?)
+        self.all_of(account)?.pop().map(|profile| self.for_use(&profile)).transpose()
     }
 
-    /// Writes the profile of this account's next key.
-    pub fn add(&self, site: &Keel, account: Hash, key: &SecretKey, device: &Device) -> Result<Profile> {
-        let earlier = self.folders_of(account)?;
-        let folder = self.folder(account, earlier.len());
-        let draft = folder.with_extension("new");
+    /// Writes the profile of this account's next key. It has seen all that her last one had, and can repeat its removals.
+    pub fn add(
+        &self,
+        account: Hash,
+        key: &SecretKey,
+        device: &Device,
+        standing: Standing,
+    ) -> Result<Profile> {
+        let folder = self.people.join(account.to_string());
+        let draft = folder.with_extension(DRAFT);
         if draft.exists() {
             fs::remove_dir_all(&draft).map_err(cannot_keep)?;
         }
-        Profile::join(&draft, &site.directory(), key, site.site())?.become_device(device.clone())?;
-        if let Some(last) = earlier.last() {
-            inherit_notes(last, &draft).map_err(cannot_keep)?;
+        let client = self.site.user.client();
+        let next = Profile::join(&draft, &client.directory(), key, self.site.profile.site())?;
+        let next = next.become_device(device.clone())?;
+        if standing == Standing::Outside {
+            fs::write(draft.join(OUTSIDE), "").and_then(|()| sync(&draft)).map_err(cannot_keep)?;
         }
-        fs::rename(&draft, &folder).and_then(|()| sync(&self.0)).map_err(cannot_keep)?;
-        Ok(Profile::open(folder)?)
+        if let Some(last) = self.all_of(account)?.pop() {
+            // Its pins stay behind, since a thief may have set them.
+            let (earlier, heir) = (last.user_of(client), next.user_of(client));
+            last.recall(&earlier)?;
+            heir.session().merge(earlier.session().floors());
+            next.remember(&heir)?;
+            for notes_in in [EndedRight::folder_in, Erasure::folder_in] {
+                copy_notes(&notes_in(last.folder()), &notes_in(&draft)).map_err(cannot_keep)?;
+            }
+            sync(&draft).map_err(cannot_keep)?;
+            let aside = folder.with_extension(format!("{:.16}", last.key().public()));
+            self.link(&last, &aside).and_then(|_| fs::rename(last.folder(), &aside)).map_err(cannot_keep)?;
+        }
+        fs::rename(&draft, &folder).and_then(|()| sync(&self.people)).map_err(cannot_keep)?;
+        self.for_use(&Profile::open(folder)?)
     }
 
-    /// For a key that the catalog has refused, and that nobody has used.
-    pub fn discard(&self, profile: Profile) -> Result<()> {
-        fs::remove_dir_all(profile.folder()).map_err(cannot_keep)
+    /// For the newest key, if the catalog has refused it and nobody has used it.
+    pub fn discard(&self, account: Hash, profile: Profile) -> Result<()> {
+        fs::remove_file(profile.folder()).map_err(cannot_keep)?;
+        fs::remove_dir_all(self.people.join(account.to_string())).map_err(cannot_keep)
     }
 
-    fn folder(&self, account: Hash, earlier: usize) -> PathBuf {
-        match earlier {
-            0 => self.0.join(account.to_string()),
-            _ => self.0.join(format!("{account}.{}", earlier + 1)),
+    /// What is still to be done about this key's person.
+    pub fn standing_due(profile: &Profile) -> Result<Standing> {
+        let is_due = profile.folder().join(OUTSIDE).try_exists().map_err(cannot_keep)?;
+        Ok(if is_due { Standing::Outside } else { Standing::AsItIs })
+    }
+
+    pub fn note_outside(profile: &Profile) -> Result<()> {
+        fs::remove_file(profile.folder().join(OUTSIDE))
+            .and_then(|()| sync(profile.folder()))
+            .map_err(cannot_keep)
+    }
+
+    fn folders(&self) -> io::Result<Vec<PathBuf>> {
+        if !self.people.try_exists()? {
+            return Ok(Vec::new());
         }
+        fs::read_dir(&self.people)?.map(|entry| Ok(entry?.path())).collect()
+    }
+
+    fn for_use(&self, profile: &Profile) -> Result<Profile> {
+        Ok(Profile::open(self.link(profile, profile.folder()).map_err(cannot_keep)?)?)
+    }
+
+    /// Points this key's link at a folder of `people/`, in one step, and returns it.
+    fn link(&self, profile: &Profile, folder: &Path) -> io::Result<PathBuf> {
+        let link = self.links.join(profile.key().public().to_string());
+        let target = Path::new("../people").join(folder.file_name().unwrap_or_default());
+        if fs::read_link(&link).is_ok_and(|it| it == target) {
+            return Ok(link);
+        }
+        // A backup may have followed the link.
+        if link.is_dir() && !link.is_symlink() {
+            fs::remove_dir_all(&link)?;
+        }
+        let draft = link.with_extension(keel_http::new_secret());
+        fs::create_dir_all(&self.links)?;
+        symlink(target, &draft)?;
+        fs::rename(draft, &link).map(|()| link)
     }
 }
 
-/// After a recovery, only a live key can repeat the removals that an ended one has made.
-fn inherit_notes(ended: &Path, next: &Path) -> io::Result<()> {
-    let (from, to) = (EndedRight::folder_in(ended), EndedRight::folder_in(next));
+fn account_in(folder: &Path) -> Option<Hash> {
+    if folder.extension().is_some_and(|it| it == DRAFT) {
+        return None;
+    }
+    folder.file_stem()?.to_str()?.parse().ok()
+}
+
+/// After a recovery, only a live key can repeat what an ended one has taken away.
+fn copy_notes(from: &Path, to: &Path) -> io::Result<()> {
     if !from.try_exists()? {
         return Ok(());
     }
-    fs::create_dir_all(&to)?;
+    fs::create_dir_all(to)?;
     for note in fs::read_dir(from)? {
         let note = note?;
         let copy = to.join(note.file_name());
         fs::copy(note.path(), &copy)?;
         sync(&copy)?;
     }
-    sync(&to).and_then(|()| sync(next))
+    sync(to)
 }
 
 fn sync(path: &Path) -> io::Result<()> {

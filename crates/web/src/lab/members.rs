@@ -9,21 +9,22 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::StatusCode;
-use keel::raw::Profile;
+use keel::raw::{Cause, Profile};
 use keel::{DeviceInvite, ErrorKind, Keel};
 use keel_proof::charter::{Charter, SignIn, Tie};
 use keel_proof::device::{self, Device, LABEL_BYTES};
 use keel_proof::{Hash, PublicKey, SecretKey, catalog};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use super::held_keys::HeldKeys;
+use super::held_keys::{HeldKeys, Standing};
 use super::names::Names;
 use super::provider::Visitor;
 use crate::account::{Account, Host, Terms};
 use crate::bounds::one_of;
 use crate::failure::{Failure, Result};
+use crate::invitations::Invitations;
 use crate::pages::no_such_page;
 use crate::routes::routes_of;
 
@@ -39,7 +40,10 @@ const CHECK_PERIOD: Duration = Duration::from_secs(10);
 /// Someone for whom the site holds a key. It lives as long as her sessions do.
 pub struct Member {
     pub routes: Router,
+    /// Ends her requests that are under way.
+    pub signed_out: Notify,
     keel: Keel,
+    profile: Profile,
     checked: Mutex<Instant>,
 }
 
@@ -81,6 +85,8 @@ impl Member {
     pub async fn is_live(&self) -> Result<bool> {
         match self.keel.fresh().past_losses().enrolment().await {
             Err(error) if error.kind() == ErrorKind::Unavailable => Ok(true),
+            // The catalog has lost this key, or never took it.
+            Err(error) if matches!(error.as_raw(), Cause::NotEnrolled) => Ok(false),
             enrolment => Ok(enrolment?.is_some_and(|user| !user.revoked)),
         }
     }
@@ -99,7 +105,7 @@ impl Member {
 impl Members {
     pub fn new(host: Host, charter: Charter, terms: Arc<Terms>) -> Self {
         Self {
-            keys: HeldKeys::of(&host.handle.profile),
+            keys: HeldKeys::of(host.handle.clone()),
             host,
             charter,
             terms,
@@ -142,8 +148,38 @@ impl Members {
                 member
             }
         };
+        self.settle_standing(&member.profile).await?;
         *place = Arc::downgrade(&member);
         Ok(Some(member))
+    }
+
+    /// Ends what her sessions have begun: her requests, and her invitations that no machine has used.
+    pub async fn sign_out(&self, account: Hash) -> Result<()> {
+        let place = self.place_of(account);
+        let newest = {
+            let member = place.member.lock().await;
+            if let Some(member) = member.upgrade() {
+                member.signed_out.notify_waiters();
+            }
+            self.keys.newest_of(account)?
+        };
+        let Some(newest) = newest else { return Ok(()) };
+        self.terms.withdraw(newest.key().public());
+        Invitations::of(&newest).withdraw(&self.host.handle.beside(newest)?.into()).await
+    }
+
+    /// An enrolment puts her into the group. If she is to be outside, she gets no session until she is.
+    async fn settle_standing(&self, profile: &Profile) -> Result<()> {
+        let (Standing::Outside, Some(device)) = (HeldKeys::standing_due(profile)?, profile.device()) else {
+            return Ok(());
+        };
+        let (group, person) = (self.group(), device.person().to_string());
+        self.site().group(group).await?.remove(&person).await?;
+        tracing::warn!(
+            "a recovery had lost the enrolment of {person}. She is back, outside @{group}, since a manager may have removed \
+             her. If none had, run `keel group add {group} {person}`"
+        );
+        HeldKeys::note_outside(profile)
     }
 
     /// Held during each request of someone who has not joined.
@@ -152,6 +188,8 @@ impl Members {
     }
 
     pub async fn offer(&self, visitor: &Visitor) -> Result<Offer> {
+        let place = self.place_of(visitor.account);
+        let _unchanged = place.member.lock().await;
         Ok(match self.person_with(visitor.account).await? {
             Some(person) => Offer::Known(person.name),
             None => Offer::New(self.name_for(visitor).await?),
@@ -184,8 +222,7 @@ impl Members {
 
     /// The keys that the site has made for this account, newest first.
     fn held_for(&self, account: Hash) -> Result<Vec<PublicKey>> {
-        let folders = self.keys.folders_of(account)?.into_iter().rev();
-        folders.map(|folder| Ok(Profile::open(folder)?.key().public())).collect()
+        Ok(self.keys.all_of(account)?.iter().rev().map(|profile| profile.key().public()).collect())
     }
 
     /// Whose this account is, if it is anyone's yet. It fails if she has been ended.
@@ -210,13 +247,14 @@ impl Members {
         let site = self.site();
         let key = keel_net::random_key();
         let Some(device) = self.device_for(visitor, way, &key).await? else { return Ok(None) };
-        let has_had_a_key = !self.keys.folders_of(account)?.is_empty();
+        let has_had_a_key = !self.keys.all_of(account)?.is_empty();
+        let standing = self.standing_with(account, &device).await?;
         // The key is on disk first, so that the catalog never has one that a crash has lost.
-        let profile = self.keys.add(&site, account, &key, &device)?;
+        let profile = self.keys.add(account, &key, &device, standing)?;
         if let Err(error) = site.add_device(&device).await {
             use ErrorKind::{Conflict, Denied, Invalid, Quota};
             if matches!(error.kind(), Denied | Quota | Invalid | Conflict) {
-                self.keys.discard(profile)?;
+                self.keys.discard(account, profile)?;
             }
             return Err(error.into());
         }
@@ -230,6 +268,18 @@ impl Members {
             tracing::warn!("for the account {account}: {error}");
         }
         Ok(Some(member))
+    }
+
+    /// A recovery that has lost her enrolment has also lost her removal, and no manager can repeat that for a stranger.
+    async fn standing_with(&self, account: Hash, device: &Device) -> Result<Standing> {
+        let (Some(last), Some(_)) = (self.keys.all_of(account)?.pop(), device.sign_in()) else {
+            return Ok(Standing::AsItIs);
+        };
+        if self.person_with(account).await?.is_some() {
+            return HeldKeys::standing_due(&last);
+        }
+        let may_be_lost = self.site().recoveries().await?.is_any_of_the_catalog();
+        Ok(if may_be_lost { Standing::Outside } else { Standing::AsItIs })
     }
 
     async fn device_for(&self, visitor: &Visitor, way: Way, key: &SecretKey) -> Result<Option<Device>> {
@@ -255,11 +305,13 @@ impl Members {
     }
 
     fn open(&self, profile: Profile) -> Result<Arc<Member>> {
-        let handle = self.host.handle.beside(profile)?.writable()?;
+        let handle = self.host.handle.beside(profile.clone())?.writable()?;
         let account = Arc::new(self.host.account(handle, String::new(), Some(Arc::clone(&self.terms))));
         tokio::spawn(Account::learn_name(Arc::clone(&account)));
         Ok(Arc::new(Member {
+            signed_out: Notify::new(),
             keel: account.keel.clone(),
+            profile,
             routes: routes_of(account).fallback(no_such_page),
             checked: Instant::now().into(),
         }))

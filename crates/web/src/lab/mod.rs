@@ -1,6 +1,6 @@
 //! A lab's site, which signs people in by OpenID Connect and holds a key for each (rule W30).
 //!
-//! `sign_in` has the steps, `provider` checks who someone is, and `sessions` has the cookies. `members` finds whose an
+//! `sign_in` and `sign_out` have the steps, `provider` checks who someone is, and `sessions` has the cookies. `members` finds whose an
 //! account is, with `names` and `held_keys`. `repairs` looks after those keys when a ring has been recovered.
 
 mod held_keys;
@@ -11,6 +11,7 @@ mod repairs;
 mod sessions;
 mod settings;
 mod sign_in;
+mod sign_out;
 
 use std::io;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use axum::Router;
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::map_response;
-use axum::response::{IntoResponse, Redirect, Response};
+use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use keel::Error;
 use keel_http::{cannot_serve, new_secret};
@@ -57,6 +58,8 @@ pub struct Lab {
 enum Cookie {
     Session,
     Attempt,
+    /// Says who last signed in at this browser. It is good only for signing her out.
+    Account,
 }
 
 impl Lab {
@@ -69,9 +72,8 @@ impl Lab {
         }
         let terms = Arc::new(Terms::new(address.unwrap_or(listens_at.into()), quota));
         let provider = Provider::new(provider, format!("{}/signed-in", terms.address));
-        let folder = profile.folder().join("signed-out");
-        let cannot_use = keel::raw::Cause::io(format!("cannot use {}", folder.display()));
-        let sessions = Sessions::open(folder).map_err(cannot_use)?;
+        let cannot_use = keel::raw::Cause::io(format!("cannot use {}", profile.folder().display()));
+        let sessions = Sessions::open(profile.folder()).map_err(cannot_use)?;
         Ok(Self {
             provider: provider.map_err(cannot_start)?,
             members: Members::new(host.clone(), charter, Arc::clone(&terms)),
@@ -106,6 +108,8 @@ impl Lab {
         match (cookie, self.is_https()) {
             (Cookie::Session, true) => "__Host-keel",
             (Cookie::Attempt, true) => "__Host-keel-attempt",
+            (Cookie::Account, true) => "__Host-keel-account",
+            (Cookie::Account, false) => "keel-lab-account",
             (Cookie::Session, false) => "keel-lab",
             (Cookie::Attempt, false) => "keel-lab-attempt",
         }
@@ -115,11 +119,14 @@ impl Lab {
         cookies_named(self.name_of(cookie), headers)
     }
 
-    /// Sends the browser on, with a cookie that lasts until it closes.
-    fn redirect(&self, to: &str, cookie: Cookie, value: &str) -> Response {
+    /// Answers with cookies that last until the browser closes.
+    fn with_cookies(&self, cookies: &[(Cookie, &str)], answer: impl IntoResponse) -> Response {
         let secure = if self.is_https() { "; Secure" } else { "" };
-        let cookie = format!("{}={value}; Path=/; HttpOnly; SameSite=Lax{secure}", self.name_of(cookie));
-        ([(header::SET_COOKIE, cookie)], Redirect::to(to)).into_response()
+        let header = |(cookie, value): &(Cookie, &str)| {
+            let name = self.name_of(*cookie);
+            (header::SET_COOKIE, format!("{name}={value}; Path=/; HttpOnly; SameSite=Lax{secure}"))
+        };
+        (AppendHeaders(cookies.iter().map(header)), answer).into_response()
     }
 
     fn session(&self, headers: &HeaderMap) -> Option<Session> {
@@ -144,7 +151,7 @@ pub fn routes(lab: Arc<Lab>) -> Router {
             "/join",
             get(sign_in::offer).post(sign_in::join).layer(DefaultBodyLimit::max(INVITATION_BYTES)),
         )
-        .route("/sign-out", post(sign_in::sign_out))
+        .route("/sign-out", post(sign_out::sign_out))
         .route("/welcome/{ticket}", get(welcome))
         .fallback(to_her_pages)
         .with_state(lab)
@@ -163,9 +170,18 @@ async fn to_her_pages(State(lab): State<Arc<Lab>>, request: Request) -> Response
         Some(Session { member: Some(_), .. }) if is_top => Redirect::to("/projects").into_response(),
         Some(Session { member: Some(member), visitor }) => {
             if member.take_check() {
-                tokio::spawn(end_if_ended(lab, visitor.account, Arc::clone(&member)));
+                tokio::spawn(end_if_ended(Arc::clone(&lab), visitor.account, Arc::clone(&member)));
             }
-            member.routes.clone().oneshot(request).await.into_response()
+            let signed_out = member.signed_out.notified();
+            // A sign-out since the first look has not woken that.
+            if lab.session(request.headers()).is_some() {
+                tokio::select! {
+                    biased;
+                    () = signed_out => {}
+                    answer = member.routes.clone().oneshot(request) => return answer.into_response(),
+                }
+            }
+            (StatusCode::FORBIDDEN, pages::entrance(lab.members.group(), Some("/"))).into_response()
         }
         _ if is_top => pages::entrance(lab.members.group(), None).into_response(),
         _ => {

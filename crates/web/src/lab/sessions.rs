@@ -1,8 +1,8 @@
-//! Who is signed in. Sessions are only in memory, so they end when the site stops. A sign-out is kept on disk.
+//! Who is signed in. Sessions are only in memory, so they end when the site stops. Her last sign-in and sign-out are on disk.
 
 use std::collections::HashMap;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
@@ -24,6 +24,15 @@ pub const STEP_LIFETIME: Duration = Duration::from_secs(900);
 /// A further session of one person ends her oldest.
 const MOST_EACH: usize = 16;
 
+/// The profile's folders that have a file for each account in [`State::signed_in`] and [`State::signed_out`].
+const SIGNED_IN: &str = "signed-in";
+const SIGNED_OUT: &str = "signed-out";
+
+const WRITES_AT_ONCE: usize = 32;
+
+/// For each account, a second since 1970.
+type Seconds = HashMap<Hash, i64>;
+
 #[derive(Clone)]
 pub struct Session {
     pub visitor: Visitor,
@@ -32,9 +41,10 @@ pub struct Session {
 }
 
 pub struct Sessions {
-    /// It has a file for each of `State::signed_out`.
-    folder: PathBuf,
+    profile: PathBuf,
     state: Mutex<State>,
+    /// An account always takes the same, so an earlier second never replaces a later one.
+    writing: [Arc<tokio::sync::Mutex<()>>; WRITES_AT_ONCE],
 }
 
 #[derive(Default)]
@@ -43,8 +53,10 @@ struct State {
     sessions: HashMap<Hash, Session>,
     /// When each attempt that could still be finished was. Only an account can add one.
     finished: HashMap<Hash, Instant>,
-    /// For each account, the last second since 1970 in which an authentication no longer counts.
-    signed_out: HashMap<Hash, i64>,
+    /// The latest authentication with which she has used a key.
+    signed_in: Seconds,
+    /// The last second in which an authentication no longer counts.
+    signed_out: Seconds,
 }
 
 impl Session {
@@ -55,26 +67,19 @@ impl Session {
 
 impl State {
     /// Whoever sits at her browser can keep the provider from dating a token, so one with no date does not count either.
-    fn counts(&self, visitor: &Visitor) -> bool {
-        self.signed_out.get(&visitor.account).is_none_or(|until| visitor.authenticated > Some(*until))
+    fn counts(&self, account: Hash, authenticated: Option<i64>) -> bool {
+        self.signed_out.get(&account).is_none_or(|until| authenticated > Some(*until))
     }
 }
 
 impl Sessions {
-    pub fn open(folder: PathBuf) -> io::Result<Self> {
-        fs::create_dir_all(&folder)?;
-        let mut state = State::default();
-        for entry in fs::read_dir(&folder)? {
-            let entry = entry?;
-            let Some(account) = entry.file_name().to_str().and_then(|name| name.parse().ok()) else {
-                continue;
-            };
-            // A crash may have cut the file short, and the sign-out was before that.
-            let text = String::from_utf8_lossy(&fs::read(entry.path())?).into_owned();
-            let until = text.strip_suffix('\n').and_then(|second| second.parse().ok());
-            state.signed_out.insert(account, until.unwrap_or_else(this_second));
-        }
-        Ok(Self { folder, state: state.into() })
+    pub fn open(profile: &Path) -> io::Result<Self> {
+        let state = State {
+            signed_in: read_seconds(&profile.join(SIGNED_IN))?,
+            signed_out: read_seconds(&profile.join(SIGNED_OUT))?,
+            ..State::default()
+        };
+        Ok(Self { profile: profile.into(), state: state.into(), writing: Default::default() })
     }
 
     /// Returns whether this is the first time that the attempt is finished.
@@ -85,19 +90,34 @@ impl Sessions {
     }
 
     /// Whether she has proved who she is since she last signed out.
-    pub fn counts(&self, visitor: &Visitor) -> bool {
-        self.state.lock().counts(visitor)
+    pub fn counts(&self, account: Hash, authenticated: Option<i64>) -> bool {
+        self.state.lock().counts(account, authenticated)
     }
 
     /// Returns the cookie's value, unless she has signed out since she was authenticated.
-    pub fn begin(&self, session: Session) -> Option<String> {
+    pub async fn begin(&self, session: Session) -> Option<String> {
+        let account = session.visitor.account;
+        let is_noted = session.member.is_some() && session.visitor.authenticated.is_some();
+        let cookie = self.insert(session)?;
+        if is_noted && let Err(error) = self.write(SIGNED_IN, account, |state| &state.signed_in).await {
+            tracing::warn!("cannot write in {}: {error}", self.profile.display());
+        }
+        Some(cookie)
+    }
+
+    fn insert(&self, session: Session) -> Option<String> {
+        let Visitor { account, authenticated, .. } = session.visitor;
         let mut state = self.state.lock();
-        if !state.counts(&session.visitor) {
+        if !state.counts(account, authenticated) {
             return None;
+        }
+        if let (Some(_), Some(second)) = (&session.member, authenticated) {
+            let latest = state.signed_in.entry(account).or_insert(second);
+            *latest = second.max(*latest);
         }
         let sessions = &mut state.sessions;
         sessions.retain(|_, session| session.ends() > Instant::now());
-        let hers = sessions.iter().filter(|(_, it)| it.visitor.account == session.visitor.account);
+        let hers = sessions.iter().filter(|(_, it)| it.visitor.account == account);
         let hers = Vec::from_iter(hers.map(|(id, session)| (session.ends(), *id)));
         if hers.len() >= MOST_EACH {
             sessions.remove(&hers.iter().min().expect("she has some").1);
@@ -112,8 +132,9 @@ impl Sessions {
     }
 
     /// Ends all her sessions. From now on only a later authentication counts, in any browser.
-    pub async fn sign_out(&self, account: Hash) -> io::Result<()> {
-        self.end(account, |session| session.visitor.account == account, this_second()).await?;
+    pub async fn sign_out(&self, account: Hash, authenticated: Option<i64>) -> io::Result<()> {
+        let is_hers = |session: &Session| session.visitor.account == account;
+        self.end(account, is_hers, authenticated, this_second()).await?;
         // Providers count whole seconds, and her next authentication must be in a later one.
         let rest = 1000 - chrono::Utc::now().timestamp_subsec_millis().min(999);
         tokio::time::sleep(Duration::from_millis(rest.into())).await;
@@ -123,33 +144,59 @@ impl Sessions {
     /// Ends the sessions of a key that has ended. A stolen browser must not get her next key on the provider's memory.
     pub async fn end_with(&self, account: Hash, member: &Arc<Member>) {
         let is_its = |session: &Session| session.member.as_ref().is_some_and(|it| Arc::ptr_eq(it, member));
-        if let Err(error) = self.end(account, is_its, i64::MIN).await {
-            tracing::warn!("cannot write in {}: {error}", self.folder.display());
+        if let Err(error) = self.end(account, is_its, None, i64::MIN).await {
+            tracing::warn!("cannot write in {}: {error}", self.profile.display());
         }
     }
 
-    /// The authentications behind these sessions count no more, nor any until `second`. If the provider has dated none of
-    /// them, it would date no later one either, so nothing is noted.
-    async fn end(&self, account: Hash, is_ended: impl Fn(&Session) -> bool, second: i64) -> io::Result<()> {
-        let until = {
+    /// No authentication counts any more that is behind these sessions or has ever got her a key, nor any until `second`.
+    /// If the provider has dated none, not even the caller's, it would date no later one either, so nothing is noted.
+    async fn end(
+        &self,
+        account: Hash,
+        is_ended: impl Fn(&Session) -> bool,
+        callers: Option<i64>,
+        second: i64,
+    ) -> io::Result<()> {
+        {
             let mut state = self.state.lock();
             let ended = state.sessions.extract_if(|_, session| is_ended(session));
-            let Some(latest) = ended.filter_map(|(_, it)| it.visitor.authenticated).max() else {
+            let latest = ended.filter_map(|(_, it)| it.visitor.authenticated).max();
+            let Some(latest) = latest.max(callers).max(state.signed_in.get(&account).copied()) else {
                 return Ok(());
             };
             let until = state.signed_out.entry(account).or_insert(latest);
             *until = latest.max(second).max(*until);
-            *until
-        };
-        let folder = self.folder.clone();
+        }
+        self.write(SIGNED_OUT, account, |state| &state.signed_out).await
+    }
+
+    async fn write(&self, folder: &str, account: Hash, seconds: fn(&State) -> &Seconds) -> io::Result<()> {
+        let turn = Arc::clone(&self.writing[usize::from(account.0[0]) % WRITES_AT_ONCE]).lock_owned().await;
+        let (folder, second) = (self.profile.join(folder), seconds(&self.state.lock())[&account]);
         let write = move || {
+            let _turn = turn;
             let mut file = fs::File::create(folder.join(account.to_string()))?;
-            writeln!(file, "{until}")?;
+            writeln!(file, "{second}")?;
             file.sync_all()?;
             fs::File::open(folder)?.sync_all()
         };
         tokio::task::spawn_blocking(write).await?
     }
+}
+
+fn read_seconds(folder: &Path) -> io::Result<Seconds> {
+    fs::create_dir_all(folder)?;
+    let mut seconds = Seconds::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let Some(account) = entry.file_name().to_str().and_then(|name| name.parse().ok()) else { continue };
+        // A crash may have cut the file short, and the second was before that.
+        let text = String::from_utf8_lossy(&fs::read(entry.path())?).into_owned();
+        let second = text.strip_suffix('\n').and_then(|second| second.parse().ok());
+        seconds.insert(account, second.unwrap_or_else(this_second));
+    }
+    Ok(seconds)
 }
 
 pub fn this_second() -> i64 {
@@ -173,8 +220,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn sessions_end_in_time_and_one_person_has_few() {
         let folder = tempfile::tempdir().unwrap();
-        let sessions = Sessions::open(folder.path().into()).unwrap();
-        let begin = |byte| sessions.begin(newcomer(byte, None)).unwrap();
+        let sessions = Sessions::open(folder.path()).unwrap();
+        let begin = |byte| sessions.insert(newcomer(byte, None)).unwrap();
         let other = begin(0);
         let hers = Vec::from_iter((0..2 * MOST_EACH).map(|_| begin(1)));
         assert_eq!(hers.iter().filter_map(|it| sessions.find(it)).count(), MOST_EACH);
@@ -186,10 +233,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_sign_out_shuts_nobody_out_whose_provider_gives_no_dates() {
         let folder = tempfile::tempdir().unwrap();
-        let sessions = Sessions::open(folder.path().into()).unwrap();
-        let cookie = sessions.begin(newcomer(1, None)).unwrap();
-        sessions.sign_out(Hash([1; 32])).await.unwrap();
+        let sessions = Sessions::open(folder.path()).unwrap();
+        let cookie = sessions.begin(newcomer(1, None)).await.unwrap();
+        sessions.sign_out(Hash([1; 32]), None).await.unwrap();
         assert!(sessions.find(&cookie).is_none());
-        assert!(sessions.begin(newcomer(1, None)).is_some());
+        assert!(sessions.begin(newcomer(1, None)).await.is_some());
     }
 }

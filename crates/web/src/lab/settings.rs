@@ -37,9 +37,6 @@ pub struct ProviderSettings {
     /// Each of these claims must have this value, or be a list that has it.
     #[serde(default)]
     pub require: BTreeMap<String, String>,
-    /// Says that `require` is empty on purpose, so that every account at the provider can enrol.
-    #[serde(default)]
-    pub admit_every_account: bool,
 }
 
 #[derive(Deserialize)]
@@ -65,14 +62,12 @@ impl LabSettings {
         }
         let issuer = safe_url("issuer", &written.provider.issuer)?;
         // No browser on another machine can reach a provider on loopback.
-        if written.provider.require.is_empty()
-            && !written.provider.admit_every_account
-            && !is_loopback(&issuer)
-        {
-            return Err(io::Error::other(
-                "say who may enrol: under [provider], give the claims that an account needs, as in `require = { groups = \
-                 \"ocean-lab\" }`, or else `admit_every_account = true`",
-            ));
+        if written.provider.require.is_empty() && !is_loopback(&issuer) {
+            return Err(io::Error::other(format!(
+                "say who may enrol: under [provider], give the claims that an account needs, as in `require = {{ groups = \
+                 \"ocean-lab\" }}`. To let every account enrol, write `require = {{ iss = {:?} }}`",
+                written.provider.issuer
+            )));
         }
         let quota = written.quota.as_deref().unwrap_or(USUAL_QUOTA).parse::<ByteSize>();
         Ok(Self {
@@ -110,11 +105,11 @@ mod tests {
             fs::write(&file, format!("{site}\n[provider]\n{provider}\n{more}")).unwrap();
             LabSettings::read(&file).err().unwrap().to_string()
         };
-        for silent in ["", "require = {}", "admit_every_account = false"] {
+        for silent in ["", "require = {}", "[provider.require]"] {
             assert!(complaint(silent).starts_with("say who may enrol"), "{silent}");
         }
         // The charter is read last.
-        for clear in ["require = { groups = 'lab' }", "admit_every_account = true"] {
+        for clear in ["require = { groups = 'lab' }", "require = { iss = 'https://uni.example' }"] {
             assert!(complaint(clear).starts_with("the charter"), "{clear}");
         }
     }

@@ -14,13 +14,11 @@ use serde::Deserialize;
 use super::members::{Offer, Way};
 use super::provider::{Attempt, Visitor};
 use super::sessions::{STEP_LIFETIME, Session, this_second};
+use super::sign_out::SIGNED_OUT;
 use super::{Cookie, Lab};
 use crate::credentials::is_same;
 use crate::failure::{Failure, Result};
 use crate::pages;
-
-/// The session's cookie after signing out. The next person at that browser must not get in on the provider's memory.
-const SIGNED_OUT: &str = "signed-out";
 
 /// The page to come back to goes into a cookie, in hex.
 const NEXT_BYTES: usize = 1800;
@@ -79,7 +77,7 @@ impl Lab {
     async fn send_to_provider(&self, next: &str, asks_again: bool) -> Result<Response> {
         let cookie = Begun { at: this_second(), asks_again, next: next.into() }.to_cookie();
         let provider = self.provider.address_for(self.attempt(&cookie), asks_again).await?;
-        Ok(self.redirect(&provider, Cookie::Attempt, &cookie))
+        Ok(self.with_cookies(&[(Cookie::Attempt, &cookie)], Redirect::to(&provider)))
     }
 
     fn newcomer(&self, headers: &HeaderMap) -> Option<Visitor> {
@@ -94,10 +92,12 @@ impl Lab {
             .admit(&visitor, way, |ended| async move { self.sessions.end_with(account, &ended).await })
             .await?;
         let page = if member.is_some() { next.to_owned() } else { pages::join_address(next) };
-        match self.sessions.begin(Session { visitor, member }) {
-            Some(cookie) => Ok(self.redirect(&format!("{}{page}", self.address()), Cookie::Session, &cookie)),
-            None => self.send_to_provider(next, true).await,
-        }
+        let seal = self.account_cookie(account, visitor.authenticated);
+        let Some(session) = self.sessions.begin(Session { visitor, member }).await else {
+            return self.send_to_provider(next, true).await;
+        };
+        let cookies = [(Cookie::Session, &*session), (Cookie::Account, &*seal)];
+        Ok(self.with_cookies(&cookies, Redirect::to(&format!("{}{page}", self.address()))))
     }
 }
 
@@ -138,7 +138,7 @@ pub async fn finish(
     if !lab.sessions.finish_attempt(cookie) {
         return Err(start_again("has been used"));
     }
-    match (lab.sessions.counts(&visitor), begun.asks_again) {
+    match (lab.sessions.counts(visitor.account, visitor.authenticated), begun.asks_again) {
         (true, _) => lab.let_in(visitor, Way::Return, &begun.next).await,
         (false, false) => lab.send_to_provider(&begun.next, true).await,
         (false, true) => {
@@ -183,14 +183,4 @@ pub async fn join(
         None => Way::Enrol,
     };
     lab.let_in(visitor, way, own_page(&wanted.next)).await
-}
-
-/// Ends her session in every browser.
-pub async fn sign_out(State(lab): State<Arc<Lab>>, headers: HeaderMap) -> Response {
-    if let Some(session) = lab.session(&headers)
-        && let Err(error) = lab.sessions.sign_out(session.visitor.account).await
-    {
-        tracing::warn!("a sign-out holds only until the site stops, since it cannot be written: {error}");
-    }
-    lab.redirect("/", Cookie::Session, SIGNED_OUT)
 }

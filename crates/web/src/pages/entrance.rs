@@ -21,6 +21,18 @@ pub fn entrance(group: &str, wanted: Option<&str>) -> Markup {
     document("Sign in", html! {}, main)
 }
 
+/// For a sign-out that has not done all that she may expect.
+pub fn signed_out_in_part(flaw: &str) -> Markup {
+    let main = html! {
+        div.card.alone {
+            h1 { "Signed out" }
+            p #failure.notice.warn role="alert" { (printable(flaw)) }
+            a.button.primary href="/sign-in?next=/devices" { "Sign in" }
+        }
+    };
+    document("Signed out", html! {}, main)
+}
+
 pub fn join_address(next: &str) -> String {
     format!("/join?next={}", escape_name(next))
 }

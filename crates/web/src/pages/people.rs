@@ -20,10 +20,17 @@ pub struct View {
 }
 
 /// What the form was sent with, and why that was refused.
-struct Slip<'a> {
-    who: &'a str,
-    right: Option<Right>,
-    error: &'a Error,
+pub struct Slip<'a> {
+    pub who: &'a str,
+    pub right: Option<Right>,
+    pub days: u16,
+    pub error: &'a Error,
+}
+
+impl Slip<'_> {
+    pub fn notice(&self) -> Markup {
+        html! { p #failure.notice.bad role="alert" { "Nothing was shared: " (printable(&self.error.to_string())) "." } }
+    }
 }
 
 pub async fn people(target: Target, Query(view): Query<View>) -> Result<Markup> {
@@ -31,13 +38,8 @@ pub async fn people(target: Target, Query(view): Query<View>) -> Result<Markup> 
 }
 
 /// The page again, after its form named nobody.
-pub async fn people_after_a_slip(
-    target: &Target,
-    who: &str,
-    right: Option<Right>,
-    error: &Error,
-) -> Result<Markup> {
-    show(target, None, Some(Slip { who, right, error })).await
+pub async fn people_after_a_slip(target: &Target, slip: Slip<'_>) -> Result<Markup> {
+    show(target, None, Some(slip)).await
 }
 
 /// The question that comes before a right is lowered.
@@ -102,9 +104,7 @@ async fn show(target: &Target, changed: Option<PublicKey>, slip: Option<Slip<'_>
                 "The administrators made " (people.show(&takeover.owner)) " an owner on " (parts::time(takeover.time)) "."
             }
         }
-        @if let Some(slip) = &slip {
-            p #failure.notice.bad role="alert" { "Nothing was shared: " (printable(&slip.error.to_string())) "." }
-        }
+        @if let Some(slip) = &slip { (slip.notice()) }
         @if is_owner { (share_form(target, slip.as_ref())) }
         @if let Some(fingerprint) = fingerprint {
             p.notice {

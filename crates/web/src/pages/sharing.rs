@@ -9,6 +9,7 @@ use maud::{Markup, html};
 use super::folder::{adding_buttons, upload_panel};
 use super::frame::{Tab, project_page};
 use super::parts::{Icon, icon, name, name_of, time};
+use super::people::Slip;
 use crate::account::Target;
 use crate::failure::Result;
 
@@ -17,11 +18,21 @@ const SPANS: [(u32, &str); 5] =
     [(1, "a day"), (7, "a week"), (30, "30 days"), (90, "90 days"), (365, "a year")];
 
 pub async fn sharing(target: Target) -> Result<Markup> {
+    show(&target, None).await
+}
+
+/// The page again, after its form named nobody.
+pub async fn sharing_after_a_slip(target: &Target, slip: Slip<'_>) -> Result<Markup> {
+    show(target, Some(&slip)).await
+}
+
+async fn show(target: &Target, slip: Option<&Slip<'_>>) -> Result<Markup> {
     let path = target.path();
     let is_folder = path.is_empty() || path.ends_with('/');
     let mut links = target.project.share_links().await?;
     links.retain(|link| link.grant.folder == path);
     let main = html! {
+        @if let Some(slip) = slip { (slip.notice()) }
         form #link.card.question method="post" action=(target.links().create_link(path)) {
             h2 { "Make a link" }
             p.faint { "It needs no account. Whoever has the link has its right." }
@@ -42,10 +53,10 @@ pub async fn sharing(target: Target) -> Result<Markup> {
             }
             div.tools { button.primary { "Make the link" } }
         }
-        (links_table(&target, &links))
-        @if is_folder { (folder_form(&target)) }
+        (links_table(target, &links))
+        @if is_folder { (folder_form(target, slip)) }
     };
-    Ok(project_page(&target, Tab::Files, main))
+    Ok(project_page(target, Tab::Files, main))
 }
 
 /// A private project has one key for all its files, so it has no guests and no links.
@@ -57,23 +68,25 @@ pub fn share_button(target: &Target) -> Markup {
     }
 }
 
-fn folder_form(target: &Target) -> Markup {
+fn folder_form(target: &Target, slip: Option<&Slip>) -> Markup {
+    let had_right = |right| slip.is_some_and(|slip| slip.right == Some(right));
+    let had_days = |days| slip.is_some_and(|slip| u32::from(slip.days) == days);
     html! {
         form.card.question method="post" action=(target.links().share_folder(target.path())) {
             h2 { "Share this folder with someone" }
             @if !target.path().is_empty() { p.faint { "This shows them nothing outside it." } }
             label for="who" { "Who" }
-            input #who name="who" required autocapitalize="none" placeholder="A name, a @group or a key";
+            input #who name="who" required autocapitalize="none" placeholder="A name, a @group or a key" value=[slip.map(|slip| slip.who)];
             label for="right" { "They may" }
             select #right name="right" {
                 option value="read" { "Read" }
-                option value="write" { "Write" }
-                option value="add" { "Add files, and see none" }
+                option value="write" selected[had_right(Right::Write)] { "Write" }
+                option value="add" selected[had_right(Right::Add)] { "Add files, and see none" }
             }
             label for="days" { "For" }
             select #days name="days" {
                 option value="0" { "as long as you let them" }
-                @for (days, words) in SPANS { option value=(days) { (words) } }
+                @for (days, words) in SPANS { option value=(days) selected[had_days(days)] { (words) } }
             }
             div.tools { button.primary { "Share the folder" } }
         }
@@ -122,7 +135,7 @@ pub fn links_table(target: &Target, links: &[ListedLink]) -> Markup {
 pub fn new_link(target: &Target, link: &ShareLink) -> Markup {
     let site = target.account.terms.as_ref().map(|terms| &*terms.address);
     let main = html! {
-        div.card.question {
+        div.card.question data-shown-once {
             h2 { "Your link" }
             pre #address.command { (link.url(site.unwrap_or_default())) }
             @if site.is_none() { p.warn { "Put the address of your lab's site before this. Any lab's site serves any link." } }
