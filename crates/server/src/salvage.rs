@@ -58,6 +58,8 @@ pub struct SalvagedState {
     pub is_whole: bool,
     /// Whether the folder knows of a later state, which is damaged.
     pub is_superseded: bool,
+    /// The projects in its range that the folder's catalog lists, and that it does not have yet.
+    pub lacks: Vec<ProjectId>,
     epoch_chain: EpochChain,
 }
 
@@ -101,6 +103,7 @@ impl Salvage {
         };
         let mut directory = directory.clone();
         let mut projects = Vec::new();
+        // The catalog is ring 0, so it comes first.
         for (ring, states) in found {
             match newest_whole(states) {
                 Some(catalog) if ring == RingId::CATALOG => {
@@ -116,14 +119,14 @@ impl Salvage {
                 Some(found) if found.state.has_projects() == Ok(false) => {
                     if found.is_superseded {
                         salvage.stateless.push(ring);
-                    } else if is_recent(&found) {
+                    } else if is_recent(&found) && found.lacking(&salvage.listed).is_empty() {
                         salvage.empty.push(found.range);
                     }
                 }
                 Some(found) => {
                     let registered = found.state.registered_projects(&found.range).unwrap_or_default();
                     projects.extend(registered.into_iter().filter_map(|it| Some(it.claim?.1)));
-                    salvage.states.push(found);
+                    salvage.states.push(SalvagedState { lacks: found.lacking(&salvage.listed), ..found });
                 }
                 None => salvage.stateless.push(ring),
             }
@@ -149,8 +152,19 @@ impl SalvagedState {
             is_certified,
             is_whole: false,
             is_superseded: false,
+            lacks: Vec::new(),
             epoch_chain: epoch_chain.clone(),
         }
+    }
+
+    /// Those of these projects that belong in this state, and of which it shows no trace. Damage is reported otherwise.
+    fn lacking(&self, listed: &BTreeSet<ProjectId>) -> Vec<ProjectId> {
+        let is_lacking = |project: &ProjectId| {
+            self.range.meets(*project)
+                && self.state.project_from(*project).is_ok_and(|first| first != Some(*project))
+                && self.state.registered_projects(&KeyRange::of(*project)).is_ok_and(|it| it.is_empty())
+        };
+        listed.iter().copied().filter(is_lacking).collect()
     }
 }
 

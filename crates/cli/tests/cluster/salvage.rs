@@ -157,6 +157,46 @@ fn a_folder_that_lacks_a_project_of_the_catalog_names_it_and_fails() {
 }
 
 #[test]
+fn a_copy_of_a_ring_that_is_older_than_a_project_does_not_pass_for_it() {
+    let mut cluster = Installation::prepared();
+    cluster.sites.extend(["e", "f", "g"]);
+    ["e-1", "f-1", "g-1"].iter().for_each(|name| cluster.prepare(name, &[]));
+    succeeds(&mut cluster.admin(&["init", "cluster.toml"]));
+    cluster.sites.clone().iter().for_each(|site| cluster.install(&format!("{site}-1")));
+    succeeds(&mut cluster.keel("ann", &["login", "keel-servers/founding.keel", "--site", "a"]));
+    cluster.await_all_well();
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p", "-f", "1"]));
+    save(&cluster, "keel://p/f", "text");
+    let mut members = Vec::new();
+    eventually("the ring has a size", || {
+        let status = cluster.keel("ann", &["status", "--json"]).output().unwrap().stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+        let rings = status["rings"].as_array().unwrap();
+        let ring = rings.iter().find(|ring| ring["claimed"]["bytes"].as_u64() > Some(0));
+        members = ring.map_or(Vec::new(), |ring| ring["members"].as_array().unwrap().clone());
+        ring.is_some()
+    });
+    cluster.stop("a-1", Signal::TERM);
+    succeeds(&mut cluster.keel("una", &["project", "create", "new", "-f", "1"]));
+    // So a-1 catches up with the catalog alone.
+    for name in members.iter().map(|it| it.as_str().unwrap()).filter(|name| *name != "a-1") {
+        cluster.stop(name, Signal::KILL);
+    }
+    let mut salvaged = None;
+    eventually("a-1's catalog lists the project", || {
+        cluster.start("a-1");
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        cluster.stop("a-1", Signal::TERM);
+        salvaged = cluster.admin(&["salvage", "a-1", "--project", "new", "--to", "one"]).output().ok();
+        salvaged.as_ref().is_some_and(|it| it.status.code() != Some(2))
+    });
+    assert_eq!(salvaged.unwrap().status.code(), Some(1));
+    fails(&mut cluster.admin(&["salvage", "a-1"]), 1, "this folder lacks the project \"new\"");
+}
+
+#[test]
 fn f6_a_folder_gives_nothing_of_a_split_that_a_recovery_has_dropped() {
     let (mut cluster, lost) = (with_a_project(), ["a-1", "b-1", "c-1"]);
     cluster.add(&["a-2", "b-2", "c-2"]);

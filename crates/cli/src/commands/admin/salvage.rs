@@ -138,10 +138,15 @@ fn gaps(salvage: &Salvage, ranges: &Option<Vec<KeyRange>>) -> Vec<String> {
     gaps
 }
 
-/// The parts of this range that no state in the folder covers.
+/// The parts of this range that no state in the folder covers. A state does not cover a project that is younger than it.
 fn uncovered(salvage: &Salvage, range: KeyRange) -> Vec<KeyRange> {
-    let covered = salvage.states.iter().map(|it| &it.range).chain(&salvage.empty);
-    covered.fold(vec![range], |gaps, part| gaps.iter().flat_map(|gap| outside(gap, part)).collect())
+    let states = salvage.states.iter();
+    let covered = states.flat_map(|it| without(it.range.clone(), it.lacks.iter().copied().map(KeyRange::of)));
+    without(range, covered.chain(salvage.empty.iter().cloned()))
+}
+
+fn without(whole: KeyRange, parts: impl Iterator<Item = KeyRange>) -> Vec<KeyRange> {
+    parts.fold(vec![whole], |rest, part| rest.iter().flat_map(|it| outside(it, &part)).collect())
 }
 
 fn part_of_project(salvage: &Salvage, gap @ KeyRange { start, end }: &KeyRange) -> String {
