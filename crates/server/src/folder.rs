@@ -5,6 +5,7 @@
 //! identity.key        who this server is; it outlives its data
 //! identity.key.kept   the changes of administrators and the revocations that it has seen; it only grows
 //! founding.keel       which cluster it belongs to, and who is in it; the server keeps this up to date
+//! old-clients/        who has lately come with an earlier release
 //! data/               the store, with the voting key in its log; if lost, it is refilled from the others
 //! ```
 
@@ -45,6 +46,10 @@ impl Folder {
 
     pub fn data(&self) -> PathBuf {
         self.0.join("data")
+    }
+
+    pub(crate) fn old_clients(&self) -> PathBuf {
+        self.0.join("old-clients")
     }
 
     /// Makes a new server's folder. A primary is given its first voting keys.

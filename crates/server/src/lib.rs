@@ -23,6 +23,7 @@ mod main_loop;
 mod memory;
 mod metrics;
 mod monitor;
+mod old_clients;
 mod parts;
 mod process;
 mod propagation;

@@ -22,6 +22,7 @@ use crate::intake::Intake;
 use crate::levels::Levels;
 use crate::memory::Shares;
 use crate::monitor::Monitor;
+use crate::old_clients::OldClients;
 use crate::parts::Parts;
 use crate::process::{
     Descriptors, HANDSHAKE_THREAD, raise_file_limit, refuse_huge_pages, report_panics,
@@ -156,6 +157,7 @@ impl Server {
             observe: hooks.observe,
             monitor,
             levels: Levels::new(build, stop.clone()),
+            old_clients: OldClients::open(folder.old_clients(), std::time::SystemTime::now()),
             stepped_down: Arc::default(),
             balancing: Balancing::new(context.identity.clone(), me.site, Arc::clone(&context.directory)),
             propagation: Propagation::new(context.identity.clone(), me.site, Arc::clone(&context.directory)),

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 use std::time::Duration;
+use std::time::SystemTime;
 
 use keel_machine::admission::{Account, Admission};
 use keel_machine::{Action, Event, Input, Notice, Part, Peer, RareEvent};
 use keel_net::{Frame, Network};
-use keel_proof::{Block, Directory, Invalid, Order, RingId, ServerId};
+use keel_proof::{Block, Directory, Invalid, Order, PublicKey, RingId, ServerId};
 use keel_store::Store;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reply::Reply;
@@ -19,6 +20,7 @@ use crate::checks::Checks;
 use crate::clock::Clock;
 use crate::levels::Levels;
 use crate::monitor::MONITOR;
+use crate::old_clients::OldClients;
 use crate::parts::Parts;
 use crate::propagation::Propagation;
 use crate::signer::Signer;
@@ -44,6 +46,7 @@ pub(crate) struct World {
     pub observe: Option<Observe>,
     pub monitor: mpsc::UnboundedSender<Message>,
     pub levels: Levels,
+    pub old_clients: OldClients,
     pub stepped_down: Arc<Notify>,
     pub balancing: Balancing,
     pub propagation: Arc<Propagation>,
@@ -62,7 +65,7 @@ impl World {
             Action::Send(MONITOR, message) => drop(self.monitor.send(message)),
             Action::Send(to, Message::Reply(tag, Reply::Holdings(mut holdings))) => {
                 if self.is_administrator(to) {
-                    holdings.old_clients = self.levels.old_clients(self.clock.instant());
+                    holdings.old_clients = self.old_clients.users(SystemTime::now());
                 }
                 self.send([to], &Message::Reply(tag, Reply::Holdings(holdings)))
             }
@@ -99,7 +102,7 @@ impl World {
             }
             Action::Notice(Notice::Kept(order)) => self.keep_order(order),
             Action::Notice(Notice::Recognised { link, user }) if self.network.is_behind(link) => {
-                self.levels.note_old_client(self.clock.instant(), user.key)
+                self.note_old_client(user.key)
             }
             Action::Notice(Notice::Recognised { .. } | Notice::Revoked(_)) => {}
             Action::Notice(notice) => {
@@ -145,6 +148,15 @@ impl World {
         self.write_to_folder(move |folder| {
             if let Err(error) = folder.keep_order(&order) {
                 tracing::error!("{error}; after a restart, this server cannot show that order to a recovery");
+            }
+        });
+    }
+
+    fn note_old_client(&self, user: PublicKey) {
+        let Some(visit) = self.old_clients.note(SystemTime::now(), user) else { return };
+        self.write_to_folder(move |_| {
+            if let Err(error) = visit.store() {
+                tracing::warn!("cannot note that {user} uses an earlier release: {error}");
             }
         });
     }
