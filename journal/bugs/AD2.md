@@ -14,11 +14,11 @@ The size was the sum of all versions' sizes, though a growing file's versions sh
 
 A member reports [the sum of the ring's ledgers](../splits-with-leave.md#the-size), which count a shared start once (rule W20). The status says so if no primary has the room to take a seat.
 
-A copy within Keel still counts in full, as do versions that share chunks without proving it.
+A copy within Keel still counts in full, as do versions that share chunks without proving it, up to [all that a member stores](UO5.md).
 
 ## Cost
 
-A report reads up to 256 ledgers of each ring. A ring with more projects takes several reports to update its size.
+A report reads up to 256 ledgers of each ring. A ring with more projects takes [several steps](UO2.md) to update its size.
 
 ## Tests
 

@@ -122,6 +122,11 @@ pub trait Disk: Send + Sync {
         0
     }
 
+    /// An upper bound on the size of all kept chunks, of whatever ring. `None` if the disk cannot tell.
+    fn most_kept_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// The space by which content is admitted. `None` if the disk cannot tell.
     fn space(&self) -> Option<Space> {
         None

@@ -255,6 +255,10 @@ impl Disk for Shared {
     }
 
     /// The space for content, unless the data folder's disk is nearer to being full. A write takes its room once it is queued.
+    fn most_kept_bytes(&self) -> Option<u64> {
+        Some(self.kept.packed_bytes() + self.kept.queued_bytes())
+    }
+
     fn space(&self) -> Option<Space> {
         let less = |space: Space, queued| Space { free: space.free.saturating_sub(queued), ..space };
         // The log counts against both, which are usually one disk.

@@ -120,3 +120,22 @@ fn a_rings_size_leaves_out_dropped_versions_and_what_a_growing_files_versions_sh
     // The latest versions have 5.8 MB, the log's earlier ends 2.2, the dropped versions 4, and all together 29.
     eventually("the size is 8 MB", || (7_500_000..8_500_000).contains(&size()));
 }
+
+#[test]
+fn a_rings_size_is_no_more_than_its_members_store() {
+    let cluster = Cluster::start();
+    crate::projects::Shell::new(&cluster).script(
+        "mkdir runs; seq 1500000 > body
+         for n in 1 2 3 4 5 6 7 8; do
+           (echo header $n; cat body) > runs/data; keel sync runs keel://demo/runs
+         done",
+    );
+    let size = || {
+        let status = cluster.keel(&["status", "--json"]).output().unwrap().stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+        let rings = status["rings"].as_array().unwrap().iter();
+        rings.map(|ring| ring["claimed"]["bytes"].as_u64().unwrap()).max().unwrap()
+    };
+    // Each version has 10.9 MB, and shares all but its first chunk with the others.
+    eventually("the size is far below 87 MB", || (10_000_000..40_000_000).contains(&size()));
+}

@@ -140,6 +140,7 @@ impl Replica {
             self.enter_epoch(ctx, &[handover])
                 .expect("we executed this handover, and verified its certificate");
         }
+        self.keep_size_recent(ctx);
         for held in &finals {
             self.pass_state_to_child_ring(ctx, held);
             self.membership.count(held);

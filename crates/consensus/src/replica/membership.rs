@@ -97,6 +97,9 @@ impl Membership {
     pub fn count(&mut self, held: &Held) {
         self.updates += held.executed.outcomes.len() as u64;
         self.weighed_updates += held.block.batch.entries.iter().map(in_small_saves).sum::<u64>();
+        if !held.block.batch.entries.is_empty() {
+            self.sizes.get_mut().changed = held.block.header.height;
+        }
     }
 }
 

@@ -65,6 +65,9 @@ pub struct Kept {
     unreadable: Mutex<BTreeMap<ChunkId, Place>>,
     /// Each pack's length: [`OPEN`] for an open pack, and 0 for a pack that is gone.
     lengths: Mutex<BTreeMap<u64, u64>>,
+    /// The sum of the closed packs' lengths, and how far each open pack has been written.
+    closed_bytes: AtomicU64,
+    open_lengths: Mutex<BTreeMap<u64, u64>>,
     readers: quick_cache::sync::Cache<u64, Arc<File>>,
     /// Held for every change to a chunk's entry in the index. Otherwise the removal of a damaged chunk could undo
     /// the indexing of its replacement.
@@ -142,6 +145,8 @@ impl Kept {
             queued_bytes: 0.into(),
             unreadable: Mutex::default(),
             lengths: Mutex::new(lengths.clone()),
+            closed_bytes: AtomicU64::new(lengths.values().sum()),
+            open_lengths: Mutex::default(),
             readers: quick_cache::sync::Cache::new(device::open_files(OPEN_PACKS)),
             indexing: Mutex::default(),
             guard: Mutex::default(),
@@ -322,8 +327,17 @@ impl Kept {
         Ok(())
     }
 
+    /// Gives a pack its final length, or 0 once it is gone.
     fn close(&self, pack: u64, length: u64) {
-        self.lengths.lock().insert(pack, length);
+        let before = self.lengths.lock().insert(pack, length).filter(|before| *before != OPEN);
+        self.closed_bytes.fetch_add(length, Ordering::Relaxed);
+        self.closed_bytes.fetch_sub(before.unwrap_or(0), Ordering::Relaxed);
+        self.open_lengths.lock().remove(&pack);
+    }
+
+    /// The length of all packs, with their holes and their waste.
+    pub fn packed_bytes(&self) -> u64 {
+        self.open_lengths.lock().values().sum::<u64>() + self.closed_bytes.load(Ordering::Relaxed)
     }
 
     /// Looks a chunk up in the index.
@@ -480,6 +494,9 @@ impl Packer {
     pub fn write_out(&mut self) -> io::Result<Option<Arc<File>>> {
         let Some(writer) = &mut self.writer else { return Ok(None) };
         let file = writer.flush().map_err(|error| self.kept.folders.blame(writer.number, error))?;
+        if let Some((_, last)) = self.unindexed.last() {
+            self.kept.open_lengths.lock().insert(last.pack, last.end());
+        }
         let mut all = self.kept.unindexed.lock();
         for (id, place) in &self.unindexed[self.written_out..] {
             self.kept.dequeue(all.insert(*id, Unindexed::Placed(*place)));

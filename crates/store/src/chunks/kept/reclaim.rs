@@ -158,7 +158,7 @@ impl Kept {
     fn delete_pack(&self, pack: u64) -> io::Result<()> {
         self.index.sync()?;
         // Keep the pack's number taken, since a reader may still hold a place in it.
-        self.lengths.lock().insert(pack, 0);
+        self.close(pack, 0);
         self.folders.remove_pack(pack, self.device).map_err(|error| self.folders.blame(pack, error))?;
         self.readers.remove(&pack);
         let mut batch = self.index.batch();
