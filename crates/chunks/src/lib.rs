@@ -137,7 +137,7 @@ impl ChunkServer {
                 let time = snapshot.certificate.header.time;
                 let unbroken = self.ctx.seats.advance(snapshot, &blocks);
                 if !(queued && unbroken) {
-                    self.reconciler.on_gap(ring, time);
+                    self.reconciler.on_gap(now, ring, time, &self.ctx, out);
                     self.purge.cancel(ring);
                     self.reconciler.start_over(now, ring, has_content, out);
                 }

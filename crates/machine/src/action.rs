@@ -65,6 +65,9 @@ pub enum Write {
     /// Allows the store to release the ring's pins whose times are before this time. The store may keep some of
     /// them longer.
     Unpin(RingId, Time),
+    /// Says that the collector goes by the ring's header with this time. If a state transfer has pinned the ring's range for
+    /// that very header, the store releases that pin, and the ring's earlier pins of ranges.
+    UnpinCopied(RingId, Time),
     /// Frees a kept chunk's space, unless it is pinned, or leased until this time or later.
     Discard(ChunkId, Time),
     /// Puts a chunk in the cache, from which it may be evicted. The sender of the action has checked the hash.

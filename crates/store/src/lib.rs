@@ -238,6 +238,9 @@ impl Store {
             Write::BeginCopy(epoch_chain) => return self.shared.nodes.begin_copy(epoch_chain),
             Write::Pin(ring, time, pinned) => return kept.with_pins(|pins| pins.pin(*ring, *time, pinned)),
             Write::Unpin(ring, before) => return kept.with_pins(|pins| pins.release(*ring, *before)),
+            Write::UnpinCopied(ring, time) => {
+                return kept.with_pins(|pins| pins.release_copied(*ring, *time));
+            }
             Write::SetAside(dropped) => {
                 // We have collected by a history that the ring has left.
                 self.or_fail(kept.marks.on_loss());

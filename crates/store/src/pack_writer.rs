@@ -155,7 +155,8 @@ impl PackWriter {
             }
             Write::Chunk(id, bytes) => self.packer.append(id, &bytes)?,
             Write::Lease(id, _) | Write::Adopt(id) => self.packer.adopt(id)?,
-            Write::Pin(..) | Write::Unpin(..) | Write::Discard(..) | Write::BeginCopy(_) => {}
+            Write::Pin(..) | Write::Unpin(..) | Write::UnpinCopied(..) => {}
+            Write::Discard(..) | Write::BeginCopy(_) => {}
             Write::KeepFallback(_) | Write::DropFallback(_) | Write::HurryCheckpoint => {}
             Write::Run(..) | Write::KeepRuns(_) | Write::HoldNodes(_) | Write::NotWhole(_) => {}
             Write::Whole(ring, note, _) => {

@@ -27,7 +27,8 @@
 //! - Content that travels in a block is pinned before it is written. It stays pinned until after we are told of the
 //!   block, or of a later header that rules the block out. The content of blocks that become final during a pass is
 //!   marked.
-//! - During a state transfer, all of the ring's chunks are pinned.
+//! - During a state transfer, all of the ring's chunks are pinned, at least until we are told of the copied state. No pass
+//!   that began before that discards anything afterwards.
 //! - The rings of a project that has split share the project's chunks. One of these rings collects for all that
 //!   this server holds, and its pass walks the versions of the others, its *neighbours*, too. If this server is a
 //!   member of a ring that this part has not yet been told of, all that ring's chunks are pinned (rule S4).
@@ -291,8 +292,16 @@ impl Reconciler {
     }
 
     /// The ring has skipped to a header of this time, as at the end of a state transfer.
-    pub fn on_gap(&mut self, ring: RingId, time: Time) {
+    ///
+    /// The transfer's pin otherwise lasts until a later checkpoint. A member without room may get there only by another
+    /// transfer, so it ends the pin now, and collects.
+    pub fn on_gap(&mut self, now: Instant, ring: RingId, time: Time, ctx: &Ctx, out: &mut Vec<Action>) {
         self.copied.entry(ring).and_modify(|pinned| *pinned = Some(time));
+        if let Some(snapshot) = ctx.seats.get(ring).filter(|_| ctx.local_chunks.disk.nearly_full()) {
+            out.push(Action::Write(Write::UnpinCopied(ring, time)));
+            self.collect(now, ring);
+            self.schedule_collectors(now, snapshot.epoch_chain.committee(), ctx);
+        }
     }
 
     /// Releases the pins that the checkpoint makes unnecessary. Schedules a pass if the ring has dropped enough

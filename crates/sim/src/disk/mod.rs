@@ -218,6 +218,7 @@ impl SimulatedDisk {
             }
             Write::Pin(ring, time, pinned) => contents.pins.pin(*ring, *time, pinned),
             Write::Unpin(ring, before) => contents.pins.release(*ring, *before),
+            Write::UnpinCopied(ring, time) => contents.pins.release_copied(*ring, *time),
             Write::Discard(id, _) if contents.pins.hold(id) => {}
             Write::Discard(id, time) => {
                 if contents.chunks.get(id).is_some_and(|chunk| chunk.kept().lease < Some(*time)) {

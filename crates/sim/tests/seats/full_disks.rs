@@ -506,6 +506,24 @@ fn a_member_that_is_behind_and_has_almost_no_space_collects_what_the_others_have
     assert!(sim.run_until(secs(800), |sim| sim.disk_used(SMALL) < MB), "the member never collects");
 }
 
+/// It refuses each block that adds a name, and so goes on only by copying the state.
+#[test]
+fn a_full_member_collects_while_its_ring_takes_small_saves() {
+    let mut sim = without_history(&[]);
+    save_new(&mut sim, "garbage", 20 * MB);
+    sim.run_for(secs(5));
+    sim.resize_disk(SMALL, sim.disk_used(SMALL) + 400_000);
+    for round in 0..100 {
+        if round == 3 {
+            delete(&mut sim, "garbage");
+        }
+        save_new(&mut sim, "log", 30);
+        sim.run_for(secs(3));
+    }
+    assert!(sim.disk_used(SMALL) < MB, "the member keeps {} bytes", sim.disk_used(SMALL));
+    assert_eq!(sim.check(), Ok(()));
+}
+
 /// Small files come inside blocks, so a member cannot decline them.
 #[test]
 fn small_files_do_not_take_the_last_of_a_members_disk() {
