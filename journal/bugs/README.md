@@ -121,6 +121,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TL9](TL9.md): an adder's folder of mode 700 comes back as 755 if a split runs through it
 - [TO7](TO7.md): after a repeated `rotate`, the catalog refuses `recover` if a ring that kept the lost one had split
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
+- [UC3a](UC3a.md): `rm -r` of files with long paths uses up the one small disk that is nearly full
+- [UC4](UC4.md): `sync --delete` deletes nothing on full disks
 - [UR5a](UR5a.md): removals by a site key that a restore has lost wait for her next invitation
 - [UR7](UR7.md): a link outlives a folder whose last file is deleted
 - [WB8](WB8.md): a deleted folder cannot be restored unless the quota has room for it twice
@@ -1150,6 +1152,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TR8](TR8.md): `group remove` said "no longer in", and the member kept her rights
 - [TR8a](TR8a.md): `unshare` said that a user was out though it could not read her groups
 - [TR9](TR9.md): a running watch deleted files in a project that had been restored under another name
+- [UC1](UC1.md): a split took nearly full disks to 0, and their servers could not start again
+- [UC2](UC2.md): a full member freed nothing while its ring took small saves
+- [UC3](UC3.md): `rm -r` of files with long paths used up small, nearly full disks
 - [UF1](UF1.md): `restore -r` still stopped half way at the quota
 - [UF2](UF2.md): two mounts that made one new folder waited for each other, for up to a minute
 - [UF3](UF3.md): a claim never ended while files kept being written and removed in its folder
@@ -1159,7 +1164,11 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [UF7](UF7.md): a rename did not wait for another mount's claim, so two sites won one name
 - [UF8](UF8.md): in a private project, a move still stopped at the quota
 - [UF9](UF9.md): a claim was given behind a refused file, so two sites held one lock file
+- [UO1](UO1.md): `salvage` exited with 0 without a project that its own catalog listed
+- [UO2](UO2.md): a ring with many projects reported the size that it had when someone last asked
 - [UO3](UO3.md): a lab's site could not go back to 0.3.0
+- [UO4](UO4.md): `upgrade check` forgot the users of the release before when servers restarted
+- [UO5](UO5.md): balancing never replaced a dead server beside a growing HDF5 file
 - [UP1](UP1.md): status advised erasing what a secondary still served
 - [UP2](UP2.md): nobody could end a revoked user's turn
 - [UP3](UP3.md): `upgrade finish` acted on what it saw before its question

@@ -18,7 +18,7 @@ use keel_proof::{EpochChange, RingId, Role, Verifier};
 
 use crate::checkpoint_file::{CheckpointFile, Stored};
 use crate::index::{Batch, Index, Table};
-use crate::inherited_nodes::InheritedNodes;
+use crate::inherited_nodes::{InheritedNodes, Step};
 use crate::nodes::{Collection, Collector, Nodes, Steps, size_of_all};
 use crate::shared::Shared;
 
@@ -200,6 +200,10 @@ impl Checkpointer {
                 // that it took for dead may be live again.
                 self.cancel_collector(ring);
                 self.nodes.archive(ring).reinstate();
+                for ancestor in self.nodes.ancestors_of(ring) {
+                    self.cancel_collector(ancestor);
+                    self.nodes.archive(ancestor).reinstate();
+                }
             }
             if self.latest.get(&ring).is_none_or(|latest| latest.root != header.root) {
                 self.nodes.archive(ring).append_certificate(&snapshot.certificate)?;
@@ -255,21 +259,39 @@ impl Checkpointer {
     /// The work that follows a checkpoint. It copies some inherited nodes, deletes the nodes of abandoned rings,
     /// and queues a step of the collector for each ring that was checkpointed.
     pub fn collect(&mut self) -> io::Result<()> {
-        self.inherited_nodes.copy_some(|ring| self.latest.get(&ring).map(|header| header.root))?;
+        let step = self.inherited_nodes.copy_some(|ring| self.latest.get(&ring).map(|header| header.root))?;
         for ring in self.abandoned.extract_if(.., |ring| !self.inherited_nodes.may_need(*ring)) {
             self.nodes.delete_if_left(ring)?;
         }
         let mut collections = Vec::new();
         for (ring, written) in std::mem::take(&mut self.written) {
-            if let Some(header) = self.latest.get(&ring).filter(|_| !self.inherited_nodes.may_need(ring)) {
+            if let Some(header) = self.latest.get(&ring)
+                && let Some(heirs) = self.heirs_to_spare(ring, step)
+            {
                 let collector = self.collectors.entry(ring).or_default().clone();
                 let kept = self.keeping.get(&ring).and_then(|kept| Some(kept.as_ref()?.state.root()));
-                collections.push(Collection { collector, ring, header: header.clone(), kept, written });
+                collections.push(Collection {
+                    collector,
+                    ring,
+                    header: header.clone(),
+                    kept,
+                    heirs,
+                    written,
+                });
             }
         }
         // If the collecting thread has stopped, it has reported why.
         self.collections.send((collections, Arc::clone(&self.nodes.collecting))).ok();
         Ok(())
+    }
+
+    /// The states beside its own that a ring's collector must spare. `None` if it may not run, since a copy is going on, or
+    /// since it is unknown what an heir uses. A copy that lacks room may never end unless the collectors make some.
+    fn heirs_to_spare(&self, ring: RingId, step: Step) -> Option<Vec<(RingId, Header)>> {
+        if self.inherited_nodes.may_need(ring) && step != Step::LacksRoom {
+            return None;
+        }
+        self.inherited_nodes.heirs(ring).map(|heir| Some((heir, self.latest.get(&heir)?.clone()))).collect()
     }
 
     /// Waits for the collector's present step, and cancels its queued steps.

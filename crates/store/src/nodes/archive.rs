@@ -243,14 +243,21 @@ impl Archive {
         let writer = self.open_segment(&mut open)?;
         let number = writer.number;
         self.places.add(writer.append(&new)?, number);
-        if u64::from(writer.table.length)
-            >= (self.bytes() / SEGMENTS).clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES)
-        {
+        if self.is_full(writer.table.length.into()) {
             writer.close(self.files.device)?;
             self.list(number, &writer.table);
             *open = None;
         }
         Ok(())
+    }
+
+    /// Whether a segment of this length is to be closed. The collector needs room for whole segments, so on a small disk they
+    /// are no longer than its last margin, as on a large one (rule X3).
+    fn is_full(&self, length: u64) -> bool {
+        let space = || device::space_under(&self.folder).filter(|space| space.total > 0);
+        length >= LEAST_SEGMENT_BYTES
+            && (length >= (self.bytes() / SEGMENTS).min(MOST_SEGMENT_BYTES)
+                || space().is_some_and(|space| length >= space.last_margin()))
     }
 
     /// Call it before the nodes of that certificate's state are appended, so that no copy of the folder has them without it.

@@ -73,6 +73,8 @@ pub struct Collection {
     pub header: Header,
     /// The root of the state that a cache keeps for a recovery.
     pub kept: Option<Hash>,
+    /// The checkpoints of the child rings that still read this ring's nodes, or whose ancestors' nodes it reads.
+    pub heirs: Vec<(RingId, Header)>,
     /// The size of the checkpoint's new nodes.
     pub written: usize,
 }
@@ -102,11 +104,19 @@ struct Progress {
 }
 
 /// Reads nodes without the cache, which a walk of the whole map would flush.
-struct Uncached<'a>(&'a Archive);
+struct Uncached(Vec<Arc<Archive>>);
 
-impl NodeSource for Uncached<'_> {
+impl Uncached {
+    /// The ring's own nodes, and those that it inherits.
+    fn of(nodes: &Nodes, ring: RingId) -> Self {
+        Self([ring].into_iter().chain(nodes.ancestors_of(ring)).map(|ring| nodes.archive(ring)).collect())
+    }
+}
+
+impl NodeSource for Uncached {
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
-        self.0.read(hash).ok().flatten().map(Arc::new).ok_or(MissingNode(*hash))
+        let node = self.0.iter().find_map(|archive| archive.read(hash).ok().flatten());
+        node.map(Arc::new).ok_or(MissingNode(*hash))
     }
 }
 
@@ -143,19 +153,14 @@ impl Collection {
             Ok(())
         } else {
             progress.checkpoints += checkpoints;
-            progress.step(nodes, (self.ring, &self.header, self.kept), self.written, config)
+            progress.step(nodes, &self, config)
         }
     }
 }
 
 impl Progress {
-    fn step(
-        &mut self,
-        nodes: &Nodes,
-        (ring, header, kept): (RingId, &Header, Option<Hash>),
-        written: usize,
-        config: &Config,
-    ) -> io::Result<()> {
+    fn step(&mut self, nodes: &Nodes, step: &Collection, config: &Config) -> io::Result<()> {
+        let Collection { ring, ref header, kept, written, .. } = *step;
         let (archive, root) = (&*nodes.archive(ring), header.root);
         let is_cache = config.role == Role::Secondary && ring != RingId::CATALOG;
         let is_rootless = is_cache && kept.is_none() && archive.read(&root)?.is_none();
@@ -173,7 +178,7 @@ impl Progress {
         if self.is_due(archive, root, is_scarce) {
             self.round = (root, self.checkpoints);
             self.was_scarce = is_scarce;
-            match self.choose_victims(archive, root, kept, is_cache) {
+            match self.choose_victims(nodes, step, is_cache) {
                 Ok(serial) => {
                     nodes.evict(ring, |node| node.serial() <= serial && !self.is_live(Tag::of(&node.hash())))
                 }
@@ -201,7 +206,7 @@ impl Progress {
                 && *checkpoint + GRACE_CHECKPOINTS <= self.checkpoints
         };
         let spent = std::iter::from_fn(|| self.retired.pop_front_if(is_spent));
-        nodes.delete_segments(ring, header, spent.map(|(number, ..)| number))
+        nodes.delete_segments(ring, header, &step.heirs, spent.map(|(number, ..)| number))
     }
 
     fn is_due(&self, archive: &Archive, root: Hash, is_scarce: bool) -> bool {
@@ -222,12 +227,13 @@ impl Progress {
     /// Marks the live nodes, and picks the segments to retire. Returns the root's serial number.
     fn choose_victims(
         &mut self,
-        archive: &Archive,
-        root: Hash,
-        kept: Option<Hash>,
+        nodes: &Nodes,
+        step: &Collection,
         is_cache: bool,
     ) -> Result<u64, MissingNode> {
-        let (source, mut live) = (Uncached(archive), Vec::new());
+        let Collection { ring, kept, header: Header { root, .. }, .. } = *step;
+        let archive = nodes.archive(ring);
+        let (source, mut live) = (Uncached::of(nodes, ring), Vec::new());
         let serial = source.node(&root)?.serial();
         if is_cache {
             for root in kept.filter(|kept| *kept != root).into_iter().chain([root]) {
@@ -236,11 +242,14 @@ impl Progress {
         } else {
             map::each_hash(&source, root, |hash| live.push(Tag::of(hash)))?;
         }
+        for (heir, header) in step.heirs.iter().filter(|(heir, _)| *heir != ring) {
+            map::each_hash(&Uncached::of(nodes, *heir), header.root, |hash| live.push(Tag::of(hash)))?;
+        }
         live.sort_unstable();
+        live.dedup();
         archive.stop_reading_again();
         // A segment is reinstated if a live node is in no other, so those that a cache never had must not count.
         if is_cache {
-            live.dedup();
             live.retain(|tag| archive.may_have(*tag));
         }
         let mut segments = archive.weigh(&live);
@@ -293,6 +302,7 @@ mod tests {
     use keel_proof::{Key, ProjectId, PublicKey, RequestId, Time, Version, VersionNumber};
 
     use super::*;
+    use crate::inherited_nodes::{InheritedNodes, Step};
     use crate::shared::Shared;
 
     const RING: RingId = RingId(1);
@@ -337,11 +347,18 @@ mod tests {
         let collector = Collector::default();
         for _ in 0..=GRACE_CHECKPOINTS {
             let collector = collector.clone();
-            let step = Collection { collector, ring: RING, header: header.clone(), kept: None, written: 0 };
+            let step = Collection {
+                collector,
+                ring: RING,
+                header: header.clone(),
+                kept: None,
+                heirs: Vec::new(),
+                written: 0,
+            };
             step.run(&nodes, 1, &config).unwrap();
         }
         let mut hashes = Vec::new();
-        map::each_hash(&Uncached(&nodes.archive(RING)), state.root(), |hash| hashes.push(*hash)).unwrap();
+        map::each_hash(&Uncached::of(&nodes, RING), state.root(), |hash| hashes.push(*hash)).unwrap();
         assert!(hashes.iter().all(|hash| nodes.archive(RING).read(hash).unwrap().is_some()));
         (before, size())
     }
@@ -352,6 +369,57 @@ mod tests {
         assert!(after < before / 10 * 9, "{before} bytes became {after}");
         let (before, after) = collect_with(2 << 30);
         assert_eq!(before, after);
+    }
+
+    #[test]
+    fn a_child_ring_without_room_copies_nothing_and_its_parent_collects_only_what_neither_uses() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config::new(Role::Primary);
+        let Shared { nodes, index, .. } = Shared::open(folder.path(), &config, &[], Box::new(drop)).unwrap();
+        let child = RingId(RING.0 + RingId::FIRST_CHILD_RING.0);
+        let garbage = stored(&nodes, &State::empty(nodes.source(RING)), 1, 0..FILES);
+        let at_split = stored(&nodes, &garbage, 2, 0..FILES);
+        let parent = stored(&nodes, &at_split, 3, 0..FILES);
+        let zeros = Header::deserialize_reader(&mut io::repeat(0)).unwrap();
+        let header_of = |state: &State| Header { root: state.root(), ..zeros.clone() };
+        let ancestors = BTreeMap::from([(child, vec![RING])]);
+        let mut inherited = InheritedNodes::open(index, Arc::clone(&nodes), ancestors, Role::Primary);
+        let is_whole = |ring, state: &State| {
+            let (source, mut hashes) = (Uncached::of(&nodes, ring), Vec::new());
+            map::each_hash(&source, state.root(), |hash| hashes.push(*hash)).is_ok()
+                && hashes.iter().all(|hash| source.node(hash).is_ok())
+        };
+
+        device::SPACE.set(Some(Space { free: 1 << 30, total: 1 << 40 }));
+        assert!(inherited.copy_some(|_| Some(at_split.root())).unwrap() == Step::LacksRoom);
+        assert_eq!(nodes.archive(child).bytes(), 0);
+        let collector = Collector::default();
+        for _ in 0..=GRACE_CHECKPOINTS {
+            let heirs = vec![(child, header_of(&at_split))];
+            let (collector, header) = (collector.clone(), header_of(&parent));
+            let step = Collection { collector, ring: RING, header, kept: None, heirs, written: 0 };
+            step.run(&nodes, 1, &config).unwrap();
+        }
+        assert!(is_whole(RING, &parent) && is_whole(child, &at_split) && !is_whole(RING, &garbage));
+
+        device::SPACE.set(Some(Space { free: 2 << 30, total: 1 << 40 }));
+        assert!(inherited.copy_some(|_| Some(at_split.root())).unwrap() == Step::Taken);
+        assert!(!inherited.may_need(RING) && is_whole(child, &at_split));
+    }
+
+    #[test]
+    fn a_small_disk_has_segments_that_its_reserve_can_move() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config::new(Role::Primary);
+        let nodes = Shared::open(folder.path(), &config, &[], Box::new(drop)).unwrap().nodes;
+        device::SPACE.set(Some(Space { free: 100 << 20, total: 160 << 20 }));
+        let mut state = State::empty(nodes.source(RING));
+        for number in 1..=5 {
+            state = stored(&nodes, &state, number, 0..FILES);
+        }
+        assert!(nodes.archive(RING).bytes() > 24 * LEAST_SEGMENT_BYTES);
+        let longest = nodes.archive(RING).weigh(&[]).iter().map(|(_, segment, _)| segment.length).max();
+        assert!(longest.unwrap() < 2 * LEAST_SEGMENT_BYTES, "a segment has {longest:?} bytes");
     }
 
     #[test]

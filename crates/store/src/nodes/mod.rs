@@ -249,7 +249,7 @@ impl Nodes {
         if !self.files.page_cache.is_cold() {
             return;
         }
-        let ancestors = self.ancestors.lock().get(&ring).cloned().unwrap_or_default();
+        let ancestors = self.ancestors_of(ring);
         let archives = Vec::from_iter([ring].into_iter().chain(ancestors).map(|it| (it, self.archive(it))));
         for hash in hashes {
             for (ring, archive) in &archives {
@@ -263,6 +263,16 @@ impl Nodes {
     pub fn inherited(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
         let ancestors = self.ancestors.lock().get(&ring)?.clone();
         ancestors.into_iter().find_map(|ancestor| self.own(ancestor, hash))
+    }
+
+    /// How much may be written that the server can do without. That leaves half of the disk's reserve (rule X3).
+    pub fn spare_bytes(&self) -> u64 {
+        let space = device::space_under(&self.folder).filter(|space| space.total > 0);
+        space.map_or(u64::MAX, |space| space.free.saturating_sub(space.reserve() / 2))
+    }
+
+    pub fn ancestors_of(&self, ring: RingId) -> Vec<RingId> {
+        self.ancestors.lock().get(&ring).cloned().unwrap_or_default()
     }
 
     pub fn ancestors(&self) -> BTreeMap<RingId, Vec<RingId>> {
@@ -367,15 +377,22 @@ impl Nodes {
             && !device::nearly_full(&self.folder)
     }
 
-    /// Deletes segments that the state at `header` does not need. Does nothing if a state transfer has shown that a
-    /// recovery dropped that state: the transfer may rely on any node in them, and its checkpoint will reinstate them.
+    /// Deletes segments that neither the state at `header` nor those of the `heirs` need. Does nothing if a state transfer has
+    /// shown that a recovery dropped one of them: the transfer may rely on any node in them, and its checkpoint will reinstate them.
     fn delete_segments(
         &self,
         ring: RingId,
         header: &Header,
+        heirs: &[(RingId, Header)],
         numbers: impl Iterator<Item = u32>,
     ) -> io::Result<()> {
         let copied = self.copied.lock();
+        let is_dropped = |(heir, at): &(RingId, Header)| {
+            copied.get(heir).is_some_and(|chain| chain.has_lost(at.epoch, at.height))
+        };
+        if heirs.iter().any(is_dropped) {
+            return Ok(());
+        }
         if copied.get(&ring).is_some_and(|epoch_chain| epoch_chain.has_lost(header.epoch, header.height)) {
             return Ok(());
         }
