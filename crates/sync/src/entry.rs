@@ -15,7 +15,7 @@ use keel_proof::{Era, Hash, Key, ProjectId, VersionNumber, extension};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
-use crate::database::LeftOut;
+use crate::database::{LeftOut, is_empty_log};
 use crate::local::may_change_unseen;
 use crate::{LocalPath, Stored, on_disk};
 
@@ -155,9 +155,9 @@ impl Entry {
 
     pub fn size(&self) -> u64 {
         match self {
-            Self::Local(local) if !self.is_folder() => local.stamp.size,
+            Self::Local(local) => local.size(),
             Self::Keel(file) => file.content.size,
-            _ => 0,
+            Self::Implied => 0,
         }
     }
 
@@ -309,6 +309,11 @@ impl LocalEntry {
         }
     }
 
+    /// The bytes that a copy of it has. A folder has none, whatever it takes on its disk.
+    pub fn size(&self) -> u64 {
+        if self.attributes.kind == Kind::Folder { 0 } else { self.stamp.size }
+    }
+
     /// The bytes of a link's target.
     pub fn read_link(&self) -> Result<Vec<u8>> {
         let (folder, name) = self.path.open_parent()?;
@@ -322,6 +327,9 @@ impl LocalEntry {
     async fn has_bytes_of(&self, file: &Stored, user: &User) -> Result<bool> {
         if !self.could_hold(file.attributes().kind, file.content) {
             Ok(false)
+        } else if is_empty_log(self) {
+            // It may have gone since, with the reader that made it.
+            Ok(true)
         } else if self.attributes.kind == Kind::Link {
             Ok(self.contents(user, file.key.project).await?.contains(&file.content))
         } else {

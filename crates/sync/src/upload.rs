@@ -11,7 +11,7 @@ use keel_client::{Attributes, Error, Kind, Md5, Recency, Staged, Timestamp, User
 use keel_proof::{Condition, Key, Metadata, ProjectId, RequestId, VersionNumber};
 use tokio::io::AsyncRead;
 
-use crate::database::{Reading, is_part_on_disk};
+use crate::database::{Reading, is_empty_log, is_index, is_part_on_disk};
 use crate::entry::{is_at_rest, write_back};
 use crate::growing::{Changed, look_again, stage_start};
 use crate::turns::{Turn, has_gone};
@@ -57,7 +57,7 @@ impl Source {
 
     pub fn size(&self) -> u64 {
         match self {
-            Self::Local(local) | Self::Growing(local) => local.stamp.size,
+            Self::Local(local) | Self::Growing(local) => local.size(),
             Self::Typed { size, .. } => size.unwrap_or(u64::MAX),
             Self::Stream(_) => u64::MAX,
             Self::Keel(file) => file.content.size,
@@ -66,7 +66,14 @@ impl Source {
 
     /// Reads and stages the whole source, and returns what it held. Nothing is saved yet.
     async fn stage(&self, user: &User, key: &Key, md5: &mut Md5) -> Result<Held> {
-        let staged = self.stage_as_it_is(user, key, md5).await;
+        let mut staged = self.stage_as_it_is(user, key, md5).await;
+        if let (Err(error), Self::Local(listed) | Self::Growing(listed)) = (&staged, self)
+            && (has_gone(error) || error.is::<Changed>())
+            && let Some(empty) = as_empty(listed, has_gone(error))
+        {
+            *md5 = Md5::default();
+            staged = Box::pin(Self::Local(empty).stage_as_it_is(user, key, md5)).await;
+        }
         let Self::Local(listed @ LocalEntry { is_of_a_moment: true, pinned: None, .. }) = self else {
             return staged;
         };
@@ -293,6 +300,14 @@ impl Ready {
         };
         Copied { done, source: self.source, destination }
     }
+}
+
+/// A database's reader makes an empty log and an index, and removes them again. Neither holds any of the database's state, so
+/// one that could not be read for that reason goes empty, as it was made.
+fn as_empty(listed: &LocalEntry, had_gone: bool) -> Option<LocalEntry> {
+    let is_empty_now = || LocalEntry::at(&listed.path).is_ok_and(|now| now.is_none_or(|it| it.size() == 0));
+    let holds_nothing = is_empty_log(listed) && (had_gone || is_empty_now()) || is_index(listed);
+    holds_nothing.then(|| LocalEntry { pinned: Some([].into()), is_settled: false, ..listed.clone() })
 }
 
 /// Stages a local entry. The listing may be hours old, so the file is examined again before it is read. It is

@@ -25,6 +25,8 @@ pub struct Format {
 /// SQLite makes this index anew from the log, so it need not arrive with the rest.
 pub const INDEX_ENDING: &str = "-shm";
 
+const JOURNAL_ENDING: &str = "-journal";
+
 const SQLITE: Format = Format { logs: SQLITE_LOGS, index: Some(INDEX_ENDING) };
 const DUCKDB: Format = Format { logs: DUCKDB_LOGS, index: None };
 const FORMATS: [&Format; 2] = [&SQLITE, &DUCKDB];
@@ -81,10 +83,11 @@ impl Format {
 
     /// `None` if this is no database.
     pub async fn of(file: &Entry, user: &User) -> Result<Option<&'static Self>> {
-        if file.size() < HEADER_BYTES || file.attributes().kind != Kind::File {
+        if file.attributes().kind != Kind::File {
             return Ok(None);
         }
         Ok(match file {
+            Entry::Keel(file) if file.content.size < HEADER_BYTES => None,
             Entry::Keel(file) => {
                 Self::of_header(&user.fetch(&file.key, file.content, 0..HEADER_BYTES).await?)
             }
@@ -96,7 +99,9 @@ impl Format {
     fn on_disk(path: &LocalPath) -> Result<Option<&'static Self>> {
         let mut header = Vec::new();
         path.open_to_read()?.take(HEADER_BYTES).read_to_end(&mut header)?;
-        Ok(Self::of_header(&header))
+        // ⚠ SQLite writes a new database's header only when the first transaction commits. Until then its journal tells.
+        let is_new = header.iter().all(|byte| *byte == 0) && path.with_ending(JOURNAL_ENDING).is_taken();
+        Ok(if is_new { Some(&SQLITE) } else { Self::of_header(&header) })
     }
 
     fn of_header(header: &[u8]) -> Option<&'static Self> {
@@ -106,6 +111,21 @@ impl Format {
     pub async fn is_of(&self, file: &Entry, user: &User) -> Result<bool> {
         Ok(Self::of(file, user).await?.is_some_and(|format| format.logs == self.logs))
     }
+}
+
+/// Whether this is named like a log, and has no bytes. A program that only reads a database makes and removes such a log.
+pub fn is_empty_log(file: &LocalEntry) -> bool {
+    file.attributes.kind == Kind::File
+        && file.stamp.size == 0
+        && named_as_log(&file.path.to_path().to_string_lossy()).is_some()
+}
+
+/// Whether this is the index of a SQLite database.
+pub fn is_index(file: &LocalEntry) -> bool {
+    let path = file.path.to_path();
+    let Some(database) = path.to_str().and_then(|path| path.strip_suffix(INDEX_ENDING)) else { return false };
+    let format = LocalPath::typed(database.as_ref()).and_then(|path| Format::on_disk(&path));
+    file.attributes.kind == Kind::File && format.is_ok_and(|it| it.is_some_and(|it| it.index.is_some()))
 }
 
 /// Whether this is a database, or is named like a log. Such a file is never read ahead of the others.

@@ -1,7 +1,7 @@
 //! Tells whether a local database and its logs were read in a state that they had together.
 //!
 //! Each file is read in a state that it had. ⚠ Those belong together if, from the listing until after the last reading, only
-//! one of the files has changed, and that one is a log that was read in that time.
+//! one of the files has been written, and that one is a log that was read in that time. An empty log is as good as none.
 
 use std::fs::File;
 
@@ -36,7 +36,10 @@ impl Reading {
         if listed.path.to_path() == self.database.path.to_path() {
             self.content = Some((ready.project(), ready.content()));
         } else {
-            self.read_logs.push(listed.clone());
+            let mut log = listed.clone();
+            // One that was listed empty may have been read with bytes.
+            log.stamp.size = log.stamp.size.max(ready.size());
+            self.read_logs.push(log);
         }
     }
 
@@ -56,15 +59,15 @@ impl Reading {
     /// Call it after the last reading.
     pub async fn require_one_state(self, user: &User) -> Result<()> {
         let user = user.clone();
-        on_disk(move || self.require_as_listed().and_then(|()| self.require_same_bytes(&user))).await
+        on_disk(move || self.require_same_bytes(&self.require_as_listed()?, &user)).await
     }
 
-    fn require_as_listed(&self) -> Result<()> {
+    /// Returns the database as it is now.
+    fn require_as_listed(&self) -> Result<LocalEntry> {
         self.require_listed_logs()?;
         // The database comes last, since a rollback writes it before its journal goes.
         let now = LocalEntry::at(&self.database.path)?;
-        ensure!(now.is_some_and(|it| it.stamp.is_like(self.database.stamp)), Changed);
-        Ok(())
+        Ok(now.filter(|it| is_unwritten(it, &self.database)).ok_or(Changed)?)
     }
 
     fn require_listed_logs(&self) -> Result<()> {
@@ -73,7 +76,10 @@ impl Reading {
         for ending in format.logs {
             let path = self.database.path.with_ending(ending);
             let now = if path.is_taken() { LocalEntry::at(&path)? } else { None };
-            let is_as_listed = |log: &LocalEntry| now.as_ref().is_some_and(|it| it.stamp.is_like(log.stamp));
+            let is_as_listed = |log: &LocalEntry| match now.as_ref().filter(|it| it.size() > 0) {
+                Some(now) => is_unwritten(now, log),
+                None => log.size() == 0,
+            };
             if let Some(log) = find(&self.read_logs, &path) {
                 if !is_as_listed(log) {
                     ensure!(!has_one_moved && log.pinned.is_none(), Changed);
@@ -91,16 +97,21 @@ impl Reading {
         Ok(())
     }
 
-    /// A second write within one tick of the disk's clock leaves the stamp as it was.
-    fn require_same_bytes(&self, user: &User) -> Result<()> {
+    /// A second write within one tick of the disk's clock leaves the stamp as it was, and a program can set a file's time back.
+    fn require_same_bytes(&self, now: &LocalEntry, user: &User) -> Result<()> {
         if let Some((project, content)) = self.content
-            && !self.database.is_settled
+            && !(self.database.is_settled && now.stamp.is_like(self.database.stamp))
         {
             let again = user.contents_of(project, File::open(self.database.path.to_path())?)?;
             ensure!(again.contains(&content), Changed);
         }
         Ok(())
     }
+}
+
+/// A new mode, owner or hard link is no write.
+fn is_unwritten(now: &LocalEntry, listed: &LocalEntry) -> bool {
+    now.stamp.is_like(listed.stamp) || now.stamp.is_renamed_from(listed.stamp)
 }
 
 fn find<'a>(logs: &'a [LocalEntry], path: &LocalPath) -> Option<&'a LocalEntry> {

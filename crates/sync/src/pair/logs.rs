@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use keel_client::{Kind, User, printable};
 
-use super::judge::Judge;
+use super::judge::{Action, Judge};
 use super::plan::{Plan, Removal, Update, Whole};
 use crate::database::{Format, INDEX_ENDING, Reading, named_as_log};
 use crate::{Conflict, Entry, Listing, LocalEntry};
@@ -129,6 +129,12 @@ fn tie(updates: &mut [Update], parts: &[String]) {
     let Some(&database) = found.first() else { return };
     let index = format!("{}{INDEX_ENDING}", updates[database].name);
     found.retain(|at| updates[*at].name != index && updates[*at].source.attributes().kind == Kind::File);
+    // A download's logs need the database to be as it was listed, so even its new time or mode comes with them.
+    if let (Action::SetAttributes(content), Some(Entry::Local(_))) = (&updates[database].action, &updates[database].old)
+        && found.iter().any(|at| updates[*at].is_copy())
+    {
+        updates[database].action = Action::Copy(Some(*content));
+    }
     let (copies, kept): (Vec<_>, Vec<_>) = found.into_iter().partition(|at| updates[*at].is_copy());
     let kept_logs = kept.iter().filter(|at| **at != database).filter_map(|at| updates[*at].source.local());
     let whole = Whole::of(&updates[database], kept_logs.cloned().collect());

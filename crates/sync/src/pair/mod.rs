@@ -85,6 +85,8 @@ pub struct Pair<'a> {
     record: RefCell<Record>,
     /// Whether a [`Watch`] has it, so that its files may be growing.
     is_watched: bool,
+    /// Only a watch answers these.
+    edits: watch::Edits,
     /// Whether the destination cannot be read. See `adding`.
     may_only_add: bool,
     /// That of the latest plan, and how many files it found the same without listing them.
@@ -151,6 +153,7 @@ impl<'a> Pair<'a> {
             options,
             record,
             is_watched: false,
+            edits: watch::Edits::default(),
             may_only_add: false,
             trail: None,
             unlisted_files: 0,

@@ -3,16 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, stream};
-use keel_client::{Bundle, Certified, Class, Error, Pick, Recency};
+use keel_client::{Bundle, Certified, Class, Error};
 use keel_proof::{Outcome, Refusal};
 use tokio::sync::watch::Sender;
 
-use super::{Changes, InSteps, Pass, Pending, Replaces, Worker};
+use super::{Changes, InSteps, Pass, Pending, Worker};
 use crate::turns::{Staging, Waits};
 use crate::{Remote, keel_cause};
-
-const STATS_AT_ONCE: usize = 64;
 
 /// No condition has failed, so it is no conflict.
 #[derive(Debug, thiserror::Error)]
@@ -85,16 +82,6 @@ impl<W: Worker> Pass<'_, W> {
             *first = Err(failure);
         }
         Tried::Ended(results)
-    }
-
-    async fn replaces_a_file(&self, jobs: &[Pending<'_, W::Task>]) -> bool {
-        let replacing = jobs.iter().filter(|it| it.job.replaces == Replaces::Bytes);
-        let keys = replacing.flat_map(|it| &it.job.to).map(Remote::key);
-        let looks = stream::iter(Vec::from_iter(keys)).map(async |key| {
-            let latest = self.user.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await;
-            latest.is_ok_and(|latest| latest.value.is_some_and(|version| version.content.is_some()))
-        });
-        looks.buffer_unordered(STATS_AT_ONCE).any(async |is_live| is_live).await
     }
 
     /// Stages each job. Once all have sent their requests, it also asks for the bundle to be published, which saves a round

@@ -5,6 +5,7 @@
 //! overtaken. A large pass takes several [steps](steps), and where no bundle can be, its jobs take [turns](crate::turns).
 
 mod bundle;
+mod quota;
 mod steps;
 
 use std::cell::{Cell, RefCell};
@@ -30,9 +31,6 @@ const TRIES: u32 = 7;
 
 /// A small file's bytes travel with its request. A step holds this much of those, and reads the rest as it stages them.
 const HELD_BYTES: u64 = 64 << 20;
-
-/// A step of up to this size does not wait to learn its quota.
-const UNCHECKED_BYTES: u64 = 8 << 20;
 
 /// A step begins no more uploads after this long, since the servers keep unsaved bytes for only twice as long.
 const LONGEST_STEP: Duration = Duration::from_secs(24 * 3600);
@@ -206,20 +204,6 @@ impl<W: Worker> Pass<'_, W> {
             later.splice(..0, postponed);
         }
         0
-    }
-
-    /// The largest job of a step that cannot fit. ⚠ Each file alone may fit, and to upload them all would take long, and use up
-    /// what the servers let a writer leave unsaved (rule X4).
-    async fn job_over_quota(&self, step: &[Pending<'_, W::Task>]) -> Option<usize> {
-        let is_sure = |job: &Job<W::Task>| job.size != u64::MAX && job.need != Need::UnlessThere;
-        let jobs = step.iter().map(|it| it.job).enumerate().filter(|(_, job)| is_sure(job));
-        let (largest, job) = jobs.clone().max_by_key(|(_, job)| job.size)?;
-        let all = jobs.clone().map(|(_, job)| job.size).fold(0, u64::saturating_add);
-        let new = jobs.filter(|(_, job)| job.replaces != Replaces::Bytes).map(|(_, job)| job.size);
-        let new = new.fold(0, u64::saturating_add);
-        let is_over =
-            all > UNCHECKED_BYTES && self.user.is_over_quota(&job.to.as_ref()?.key(), new, all).await;
-        is_over.then_some(largest)
     }
 
     async fn read_and_store(&self, job: &Job<W::Task>) -> Result<Vec<Ready>> {

@@ -7,8 +7,8 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 
-use super::noise;
 use super::watching::{in_keel, stop, watch};
+use super::{noise, paused_after_its_plan, resume};
 use crate::harness::{Cluster, Process, eventually};
 use crate::projects::Shell;
 
@@ -314,4 +314,35 @@ fn each_old_log_of_duckdb_goes_with_its_database() {
     shell.write("lab/x", database(2));
     shell.script(&format!("rm lab/x.wal.*; echo new > lab/x.wal; {copy}"));
     assert_eq!(shell.script("ls back; keel ls keel://demo/copied"), "x\nx.wal\ncopied/x\ncopied/x.wal\n");
+}
+
+/// UP5. A transaction that is rolled back leaves the old bytes with a new time.
+#[test]
+fn a_download_takes_a_databases_new_time_together_with_its_new_log() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("lab/x.db", [&b"SQLite format 3\0"[..], &[0; 496]].concat());
+    let sync = "keel sync lab keel://demo/lab; keel sync keel://demo/lab back";
+    shell.script(&format!("echo old > lab/x.db-journal; {sync}"));
+    shell.script(&format!("touch -d '1 hour' lab/x.db; sleep 0.1; echo new > lab/x.db-journal; {sync}"));
+    shell.script("diff -r lab back; [ $(stat -c %Y lab/x.db) = $(stat -c %Y back/x.db) ]");
+}
+
+/// UP6. Its first page, and so its header, is written last.
+#[test]
+fn a_new_database_is_not_saved_with_the_journal_of_its_first_transaction() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("lab/x.db-journal", "would empty it");
+    shell.script("sleep 0.1");
+    (0..2500).for_each(|n| shell.write(&format!("lab/m/{n}"), "x"));
+    shell.write("lab/x.db", [&[0; 16], &noise(1, 2)[16..]].concat());
+    let sync = paused_after_its_plan(&shell, "lab keel://demo/lab");
+    let database = File::options().write(true).open(shell.path("lab/x.db")).unwrap();
+    database.write_all_at(b"SQLite format 3\0", 0).unwrap();
+    drop(database);
+    shell.script("echo kept, as in persist mode > lab/x.db-journal");
+    resume(sync);
+    let is_committed = in_keel(&shell, "lab/x.db") == shell.read("lab/x.db");
+    assert!(!is_committed || in_keel(&shell, "lab/x.db-journal") == shell.read("lab/x.db-journal"));
 }

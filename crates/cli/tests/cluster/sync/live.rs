@@ -118,6 +118,41 @@ fn nor_does_it_when_a_watch_starts_with_a_backlog() {
     assert_eq!([made_by("status"), made_by("link")], [made_by("a/out"), made_by("a/out")]);
 }
 
+/// UP1. The outputs are old, so the round holds none of them in memory.
+#[test]
+fn a_file_that_gets_a_new_mode_time_or_link_during_a_round_goes_with_its_marker() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    fill(&shell);
+    shell.script("cd up/z; for n in 1 2 3; do echo rows > $n; done; sleep 0.1; touch done; sleep 3.5");
+    let watch = paused_after_its_plan(&shell, "--watch up keel://demo/d");
+    shell.script("chmod g+w up/z/1; touch up/z/2; ln up/z/3 backup");
+    watch.signal(Signal::CONT);
+    eventually("the marker is saved", || in_keel(&shell, "d/z/done").is_some());
+    assert_eq!(stop(watch), Some(0));
+    let first = |name| shell.json(&format!("log keel://demo/d/z/{name}"), "request").pop();
+    assert_eq!(["1", "2", "3"].map(first), ["done"; 3].map(first));
+}
+
+/// UP2.
+#[test]
+fn a_database_whose_reader_ends_during_a_pass_goes_with_its_marker() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    fill(&shell);
+    let mut database = b"SQLite format 3\0".to_vec();
+    database.resize(4096, 0);
+    shell.write("up/z/r.db", database);
+    shell.script("cd up/z; touch r.db-wal; echo index > r.db-shm; sleep 0.1; touch done; sleep 3.5");
+    let watch = paused_after_its_plan(&shell, "--watch up keel://demo/d");
+    shell.script("rm up/z/r.db-wal up/z/r.db-shm; chmod g+w up/z/r.db");
+    watch.signal(Signal::CONT);
+    eventually("the marker is saved", || in_keel(&shell, "d/z/done").is_some());
+    assert_eq!(stop(watch), Some(0));
+    let first = |name| shell.json(&format!("log keel://demo/d/z/{name}"), "request").pop();
+    assert_eq!(first("r.db"), first("done"));
+}
+
 #[test]
 fn a_download_finds_the_outputs_that_one_ring_gets_while_it_lists_another() {
     let cluster = Cluster::start();

@@ -105,3 +105,28 @@ fn a_pass_that_is_over_the_quota_is_refused_before_it_is_sent() {
     shell.fails("cp -r job keel://demo/d", 6, "quota");
     shell.run("cp job/11 keel://demo/one");
 }
+
+/// UP3. A folder takes 4 kB on most disks, and has no bytes in Keel.
+#[test]
+fn a_folder_counts_for_no_bytes_of_a_quota() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("job/large", noise(1, 9));
+    (0..400).for_each(|folder| shell.write(&format!("job/{folder}/x"), "x"));
+    shell.run("project set demo --quota 10MB");
+    shell.run("cp -r job keel://demo/d");
+}
+
+/// UP4. What it had uploaded would use up the room for the next copy's bytes (rule X4).
+#[test]
+fn a_copy_of_new_names_into_a_folder_that_exists_is_refused_before_it_is_sent() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    for (folder, files) in [("old", 0..10), ("large", 10..29), ("fits", 29..38)] {
+        files.for_each(|file| shell.write(&format!("{folder}/{file}"), noise(file, 5)));
+    }
+    shell.run("project set demo --quota 105MB");
+    shell.run("cp -r old keel://demo/d");
+    shell.fails("cp -r large keel://demo/d", 6, "quota");
+    shell.run("cp -r fits keel://demo/d");
+}

@@ -19,18 +19,19 @@ use super::plan::{AT_ONCE, Plan, Removal, Update};
 use super::record::{Agreed, fetch_of};
 use super::{Pair, Report, Step};
 use crate::download::download_in_turn;
+use crate::growing::Changed;
 use crate::listing::folders_above;
 use crate::local::Fate;
 use crate::order::Place;
 use crate::pass::{Changes, Job, Pass, Replaces, Worker};
 use crate::scope::Subtrees;
 use crate::stored::is_in_history;
-use crate::turns::{Line, Need, Turn, Waits, holds_back};
+use crate::turns::{Line, Need, Turn, Waits, has_gone, holds_back};
 use crate::upload::Ready;
 use crate::{
     Conflict, Copied, Done, Entry, Expect, LinkRule, LocalChange, LocalPath, Remote, Source, Stored,
 };
-use crate::{UntrustedLink, keel_cause, on_disk, run_jobs};
+use crate::{Outdated, UntrustedLink, keel_cause, on_disk, run_jobs};
 
 pub struct Applier<'a> {
     pub pair: &'a Pair<'a>,
@@ -58,7 +59,10 @@ impl Worker for Applier<'_> {
     async fn read(&self, parts: &Vec<Update>) -> Result<Vec<Ready>> {
         let Some(top) = self.pair.destination.remote() else { return Ok(Vec::new()) };
         if let Some(database) = &parts[0].database {
-            let read = Box::pin(self.read_database(top, database, parts)).await;
+            let mut read = Box::pin(self.read_database(top, database, parts)).await;
+            if self.may_be_only_touched(&read) && self.pair.edits.was_only_touched(&database.name).await? {
+                read = Err(Outdated.into());
+            }
             return read.with_context(|| top.join(&database.name).address.to_string());
         }
         let to = top.join(&parts[0].name);
@@ -343,7 +347,18 @@ impl Applier<'_> {
 
     async fn ready(&self, update: &Update, to: &Remote) -> Result<Ready> {
         let (source, spared) = self.source_of(update)?;
-        Ready::of(self.user(), &source, to, &Metadata::new(), spared).await
+        let ready = Ready::of(self.user(), &source, to, &Metadata::new(), spared).await;
+        match &source {
+            Source::Growing(listed) if self.may_be_only_touched(&ready) => {
+                let source = Source::Growing(self.pair.edits.unwritten(&update.name, listed).await?);
+                Box::pin(Ready::of(self.user(), &source, to, &Metadata::new(), spared)).await
+            }
+            _ => ready,
+        }
+    }
+
+    fn may_be_only_touched<T>(&self, read: &Result<T>) -> bool {
+        self.pair.is_watched && read.as_ref().is_err_and(|error| error.is::<Changed>() && !has_gone(error))
     }
 
     /// What to read, and the attributes that take the place of its own.

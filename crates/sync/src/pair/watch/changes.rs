@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use keel::Kind;
 
+use super::Edits;
 use super::notices::Origin;
 use super::pins::Pins;
 use super::schedule::{Event, Names, Schedule, next_try};
@@ -134,9 +135,10 @@ impl Changes {
     }
 
     /// Runs beside a round, so that the kernel's queue does not fill. The next wait meets any error again.
-    pub async fn keep_looking(&mut self) -> Report {
+    pub async fn keep_looking(&mut self, edits: &Edits) -> Report {
         loop {
             _ = self.look().await;
+            edits.answer(&self.schedule);
         }
     }
 
@@ -144,7 +146,7 @@ impl Changes {
     /// unless another has changed since it was last written.
     pub fn unready(&mut self, source: &Listing, due: &Names, pins: &Pins) -> Vec<String> {
         let mut unready = Vec::new();
-        let going = source.entries.iter().filter(|(name, _)| !self.schedule.is_for_later(name));
+        let going = source.entries.iter().filter(|(name, entry)| !self.is_for_later(name, entry));
         let mut recent =
             Vec::from_iter(going.filter_map(|(_, it)| local_file(it)).filter(|it| !it.is_settled));
         recent.sort_unstable_by_key(|file| file.stamp.changed);
@@ -164,11 +166,16 @@ impl Changes {
                 && entry
                     .local()
                     .is_some_and(|it| it.attributes.kind != Kind::Folder && !it.may_be_sent_newer());
-            if is_too_new || self.schedule.is_for_later(name) {
+            if is_too_new || self.is_for_later(name, entry) {
                 unready.push(name.clone());
             }
         }
         unready
+    }
+
+    fn is_for_later(&self, name: &str, entry: &Entry) -> bool {
+        let may_go = |file: &LocalEntry| file.is_settled || file.may_be_sent_newer();
+        self.schedule.is_for_later(name, || local_file(entry).is_some_and(may_go))
     }
 
     /// `scan` is given if a scan has failed, and says since when it is wanted.

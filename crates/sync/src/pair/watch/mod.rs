@@ -5,6 +5,7 @@
 //! closed (`schedule`), as it was when the round began (`pins`), and is one [pass](crate::pass). Deletes come last.
 
 mod changes;
+mod edits;
 mod held;
 mod notices;
 mod order;
@@ -24,6 +25,7 @@ use crate::scope::Scope;
 use crate::turns::{Waits, holds_back};
 use crate::{Exclusions, OutwardLink};
 use changes::{Changes, local_file};
+pub(super) use edits::Edits;
 use held::{Held, Planned};
 use pins::Pins;
 use schedule::{Event, Names, Order, Schedule};
@@ -226,9 +228,10 @@ impl<'a> Watch<'a> {
             changes.schedule.rest(update.name.clone(), update.source.size(), Instant::now());
         }
         let errors_of_plan = plan.errors.len();
+        let edits = pair.edits.clone();
         round.report = tokio::select! {
             report = pair.apply(plan, || {}) => report,
-            never = changes.keep_looking() => never,
+            never = changes.keep_looking(&edits) => never,
             never = keep_following(destination) => never,
         };
         let errors = &round.report.errors[..round.report.errors.len() - errors_of_plan];

@@ -48,12 +48,23 @@ pub enum Closing {
     MovedIn(u64),
 }
 
+/// The most that notices have told of a name since a round last took it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Edit {
+    None,
+    /// Its permissions or times were set.
+    Attributes,
+    /// It was written, made, moved or removed.
+    Bytes,
+}
+
 #[derive(Clone, Copy)]
 struct Change {
     /// The time of its oldest change.
     since: Instant,
     event: Event,
     closing: Closing,
+    edit: Edit,
     /// The numbers of its last notice, and of the last that moved its change time.
     last_notice: u64,
     last_edit: Option<u64>,
@@ -107,6 +118,7 @@ impl Schedule {
             since: at,
             event,
             closing: Closing::Unknown,
+            edit: Edit::None,
             last_notice: 0,
             last_edit: None,
             last_write: 0,
@@ -196,12 +208,18 @@ impl Schedule {
         self.taken.get(name).map_or(Closing::Unknown, |change| change.closing)
     }
 
-    /// Whether a listed name belongs to a later round: it has changed, or came with a folder that has.
-    pub fn is_for_later(&self, name: &str) -> bool {
+    /// Whether a listed name belongs to a later round: it has changed, or came with a folder that has. `touch` and a
+    /// database's reader close a file that they have not written. So may a writer through a mapping, so a close alone is
+    /// a change unless the file `may_go_as_it_is`.
+    pub fn is_for_later(&self, name: &str, may_go_as_it_is: impl FnOnce() -> bool) -> bool {
         let is_new = |folder: &str| {
             self.waiting.get(folder.trim_end_matches('/')).is_some_and(|change| change.is_closed())
         };
-        let has_changed = self.waiting.get(name).is_some_and(|change| change.event != Event::Touched);
+        let has_changed = self.waiting.get(name).is_some_and(|change| match (change.event, change.edit) {
+            (Event::Touched, _) | (Event::Closed, Edit::Attributes) => false,
+            (Event::Closed, Edit::None) => !may_go_as_it_is(),
+            _ => true,
+        });
         !self.taken.contains_key(name.trim_end_matches('/'))
             && (has_changed && !name.is_empty() && !name.ends_with('/')
                 || folders_above(name).chain([name]).any(is_new))
@@ -210,11 +228,15 @@ impl Schedule {
     /// Whether a name that the present round has taken has been written anew and closed since. One that it took while that
     /// was open has only been finished.
     pub fn has_been_replaced(&self, name: &str) -> bool {
-        let is_new =
-            |change: &Change| matches!(change.closing, Closing::Closed(Some(_)) | Closing::MovedIn(_));
+        let is_new = |change: &Change| change.edit == Edit::Bytes && change.is_closed();
         self.order == Order::OfCloses
             && self.taken.get(name).is_some_and(|taken| taken.closing != Closing::Open)
             && self.waiting.get(name).is_some_and(is_new)
+    }
+
+    /// What has happened to each name since a round last took it.
+    pub fn edits(&self) -> BTreeMap<String, Edit> {
+        self.waiting.iter().map(|(name, change)| (name.clone(), change.edit)).collect()
     }
 
     /// Notes that a local file of this size is being saved.
@@ -312,6 +334,11 @@ impl Change {
             Event::MovedAway | Event::Removed => Closing::Unknown,
             Event::Touched | Event::Failed(_) => self.closing,
         };
+        self.edit = self.edit.max(match event {
+            Event::Written | Event::MovedIn | Event::MovedAway | Event::Removed => Edit::Bytes,
+            Event::Touched => Edit::Attributes,
+            Event::Closed | Event::Failed(_) => Edit::None,
+        });
         self.last_notice = notice;
         if event == Event::Written {
             self.last_write = notice;
@@ -385,6 +412,23 @@ mod tests {
         assert_eq!(taken(&events), [(1, "done".into()), (1, "out".into())]);
         let events = [(0, "log", Event::Written), (1, "done", Event::Closed), (1, "log", Event::Written)];
         assert_eq!(taken(&events), [(1, "done".into()), (5, "log".into())]);
+    }
+
+    /// UP1.
+    #[test]
+    fn a_file_that_is_only_touched_while_a_round_lists_it_stays_in_the_round() {
+        let now = Instant::now();
+        for (event, is_new) in [(Event::Touched, false), (Event::Written, true), (Event::MovedIn, true)] {
+            let mut schedule = Schedule::new(Duration::ZERO, Order::OfCloses);
+            schedule.note("taken".into(), Event::Closed, now);
+            schedule.take_due(now);
+            for name in ["taken", "scanned"] {
+                schedule.note(name.into(), event, now);
+                schedule.note(name.into(), Event::Closed, now);
+            }
+            assert_eq!(schedule.has_been_replaced("taken"), is_new);
+            assert_eq!(schedule.is_for_later("scanned", || false), is_new);
+        }
     }
 
     #[test]

@@ -1,0 +1,53 @@
+//! Tells a file that is being rewritten, which holds nothing back, from one that has only got a new mode, time or hard link.
+//! A stamp cannot, since both move it. The kernel's notices can.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use tokio::sync::watch::Sender;
+
+use super::schedule::{Edit, Schedule};
+use crate::growing::Changed;
+use crate::{LocalEntry, Outdated, on_disk};
+
+/// How a round's jobs ask what has happened to a name since the round began.
+#[derive(Clone, Default)]
+pub struct Edits(Sender<BTreeMap<String, Edit>>);
+
+impl Edits {
+    /// Call it just after the notices have been read.
+    pub(super) fn answer(&self, schedule: &Schedule) {
+        if self.0.receiver_count() > 0 {
+            self.0.send_replace(schedule.edits());
+        }
+    }
+
+    /// For a file whose stamp has moved since it was `listed`: the file with its bytes, if those have not been written. If they
+    /// have, the error is [`Changed`]. If they cannot be held in memory, as a database's, the round must be repeated.
+    pub async fn unwritten(&self, name: &str, listed: &LocalEntry) -> Result<LocalEntry> {
+        let file = listed.clone();
+        let now = on_disk(move || Ok(file.with_its_bytes())).await?;
+        // ⚠ The notices are read after the bytes.
+        let edit = self.of(name).await?;
+        let is_same_file =
+            |now: &LocalEntry| now.stamp.inode == listed.stamp.inode && now.size() == listed.size();
+        match (edit, now) {
+            (Edit::Attributes, Some(now)) if is_same_file(&now) => Ok(now),
+            (Edit::Attributes, None) => Err(Outdated.into()),
+            // No notice tells of a new hard link, or of what another machine does.
+            (Edit::None, Some(now)) if now.stamp.is_renamed_from(listed.stamp) => Ok(now),
+            _ => Err(Changed.into()),
+        }
+    }
+
+    pub async fn was_only_touched(&self, name: &str) -> Result<bool> {
+        Ok(self.of(name).await? == Edit::Attributes)
+    }
+
+    /// Waits for the next reading of the notices.
+    async fn of(&self, name: &str) -> Result<Edit> {
+        let mut answers = self.0.subscribe();
+        answers.changed().await?;
+        Ok(answers.borrow().get(name).copied().unwrap_or(Edit::None))
+    }
+}
