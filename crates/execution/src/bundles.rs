@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use keel_proof::bundle::{Bundled, bundle_id, is_bundle};
+use keel_proof::bundle::{Bundled, NO_FOLDER, bundle_id, is_bundle, place_in};
 use keel_proof::grant::LEAST_DROPPED_BYTES;
 use keel_proof::limits::OPEN_PUBLICATIONS;
 use keel_proof::overlap::Overlap;
@@ -31,19 +31,17 @@ impl Execution {
         overlap: Option<Overlap>,
     ) -> Step<Outcome> {
         let (key, project) = (&request.key, request.key.project);
-        let folder = key.path.get(..bundled.folder_bytes.into()).ok_or(Refusal::Invalid)?;
-        require(
-            project != ProjectId::CATALOG && (folder.is_empty() || folder.ends_with('/')),
-            Refusal::Invalid,
-        )?;
+        require(project != ProjectId::CATALOG, Refusal::Invalid)?;
+        let folder = &self.folder_of(key, bundled)?;
         require(self.rules.committee.range.has_all_below(&Key::new(project, folder)), Refusal::SpansRings)?;
         let id = bundle_id(&request.author, bundled.nonce);
         let mut others = self.state.publications(project)?;
         let open = others.iter().position(|it| it.id == id).map(|at| others.remove(at));
         let mut ending = Vec::from_iter(open.is_none().then(|| surplus_of(&others)).flatten());
         let mut bundle = open.unwrap_or_else(|| self.new_publication(id, request.author, folder));
-        require(bundle.folder == folder, Refusal::Invalid)?;
-        let name = key.path.get(folder.len()..).ok_or(Refusal::Invalid)?;
+        let mismatch = if bundle.has_no_folder() { Refusal::SpansRings } else { Refusal::Invalid };
+        require(bundle.folder == *folder, mismatch)?;
+        let name = key.path.strip_prefix(bundle.prefix()).ok_or(Refusal::Invalid)?;
 
         staged.request = holding_shared_bytes(overlap);
         let before = self.ledger(project)?;
@@ -70,20 +68,36 @@ impl Execution {
         Ok(Outcome::Saved(staged.number))
     }
 
+    /// The folder of the bundle that this change is for, or its place if it has none.
+    fn folder_of(&self, key: &Key, bundled: &Bundled) -> Step<String> {
+        if bundled.folder_bytes == NO_FOLDER && self.follows(Ruleset::V4) {
+            return Ok(place_in(&self.rules.committee.range, key.project));
+        }
+        let folder = key.path.get(..bundled.folder_bytes.into()).ok_or(Refusal::Invalid)?;
+        require(folder.is_empty() || folder.ends_with('/'), Refusal::Invalid)?;
+        Ok(folder.into())
+    }
+
     /// What a bundle has staged, if all that was checked then still holds. The request's own folder has been checked.
     pub(crate) fn changes_of_bundle(
         &self,
         request: &Request,
         bundle: &Publication,
     ) -> Step<Vec<StagedChange>> {
-        require(request.key.path == bundle.folder, Refusal::Invalid)?;
+        require(bundle.has_no_folder() || request.key.path == bundle.folder, Refusal::Invalid)?;
         let keeps_a_tree = matches!(&request.op, Op::Provided(provided) if provided.names != Names::Any);
         let changes = self.state.bundled_changes(request.key.project, bundle)?;
         let is_guest = self.state.right(request.key.project, &request.author)? < Some(Right::Write);
+        // The ring may have split since they were staged.
+        let range = &self.rules.committee.range;
+        require(changes.iter().all(|change| range.contains(&change.key)), Refusal::SpansRings)?;
         for StagedChange { key, latest, staged } in &changes {
             require(staged.number == self.number_after(latest.as_ref())?, Refusal::Overtaken)?;
             if keeps_a_tree && staged.content.is_some() {
                 require(!self.would_clash(key)?, Refusal::Overtaken)?;
+                if bundle.has_no_folder() {
+                    self.require_cleared(request, key)?;
+                }
             }
             if is_guest && self.follows(Ruleset::V4) {
                 self.require_still_granted(request, key, staged)?;
@@ -98,6 +112,11 @@ impl Execution {
         let op = match staged.content {
             Some(content) => Op::Save { condition, content, metadata: staged.metadata.clone() },
             None => Op::Delete { condition },
+        };
+        // Its names have been checked.
+        let op = match &publishing.op {
+            Op::Provided(provided) => op.with_names(provided.names),
+            _ => op,
         };
         let change = Request { key: key.clone(), op, ..publishing.clone() };
         require(self.is_granted(&change, Right::Write)?, Refusal::Denied)?;

@@ -99,7 +99,9 @@ impl Execution {
             Op::DeleteFiles(files) => files.iter().all(|file| grants.let_write(&file.path)),
             Op::Publish(publish) => {
                 let open = self.state.publications(request.key.project)?;
-                open.iter().all(|it| it.id != publish.publication || grants.let_write(&it.folder))
+                // Without a folder, each change is judged by itself.
+                let mut own = open.iter().filter(|it| it.id == publish.publication);
+                own.all(|it| it.has_no_folder() || grants.let_write(&it.folder))
             }
             _ => false,
         })
@@ -110,7 +112,7 @@ impl Execution {
         let Some(grant) = covering.min_by_key(|grant| grant.link.is_some()) else { return Ok(false) };
         let condition = match request.op.plain() {
             Op::Save { condition, .. } => *condition,
-            // Each of its changes has been judged already, and the request must name its folder.
+            // Each of its changes has been judged already, and the request must name its folder, if it has one.
             Op::Publish(publish) if is_bundle(publish.publication) => {
                 return Ok(matches!(&request.op, Op::Provided(it) if it.names != Names::Any));
             }

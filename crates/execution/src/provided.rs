@@ -30,12 +30,26 @@ impl Execution {
             self.check_guard(request, guard)?;
         }
         let room = if provided.names == Names::Any { Room::Free } else { self.require_no_clash(request)? };
-        // Only a bundle's folder can be undecided, and that is cleared when it is published.
+        // A bundle's names are cleared when it is published.
         if room == Room::Undecided && request.bundled().is_none() {
-            let stamp = self.stamp(request.key.project)?;
-            require(provided.names == Names::Cleared(stamp), Refusal::Uncleared(stamp))?;
+            self.require_stamp(request)?;
         }
         Ok(())
+    }
+
+    /// Rule X9, for a path that this request makes and does not name.
+    pub(crate) fn require_cleared(&self, request: &Request, key: &Key) -> Step {
+        let is_undecided = self.room_for(key.project, &key.path, &[], |_| false)? == Room::Undecided;
+        if is_undecided && !self.is_live_here(key.project, &key.path)? {
+            self.require_stamp(request)?;
+        }
+        Ok(())
+    }
+
+    fn require_stamp(&self, request: &Request) -> Step {
+        let stamp = self.stamp(request.key.project)?;
+        let has_it = matches!(&request.op, Op::Provided(provided) if provided.names == Names::Cleared(stamp));
+        require(has_it, Refusal::Uncleared(stamp))
     }
 
     pub(crate) fn clear_name(&mut self, id: RequestId, request: &Request) -> Step {

@@ -96,7 +96,7 @@ impl Execution {
         key: &Key,
         staged: &Version,
     ) -> Step<Ledger> {
-        let name = key.path.strip_prefix(&publication.folder).ok_or(Refusal::Invalid)?;
+        let name = key.path.strip_prefix(publication.prefix()).ok_or(Refusal::Invalid)?;
         require(!self.state.is_staged(key.project, publication, name)?, Refusal::Invalid)?;
         let records = (staged, self.state.latest(key)?, [&key.path; 3]);
         publication.record_bytes += borsh::object_length(&records).map_err(|_| Refusal::Invalid)? as u64;
@@ -107,7 +107,7 @@ impl Execution {
         require(fits, Refusal::TooMuchToPublish)?;
         let mut ledger = self.ledger(key.project)?;
         ledger.live_bytes = ledger.live_bytes.saturating_add(Ledger::cost(staged));
-        let counted = records::of_staged(key.path.len(), staged);
+        let counted = records::of_staged(publication.folder.len() + name.len(), staged);
         publication.counted_records += counted;
         ledger.records.count(counted);
         Ok(ledger)

@@ -97,6 +97,15 @@ impl User {
     /// is brought from the project's other rings. If another ring holds part of a new name, that is cleared there. The refused
     /// request's successor is then submitted. A request has only one successor, so the update still applies at most once.
     pub async fn submit(&self, signed_update: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
+        self.submit_making(signed_update, &[]).await
+    }
+
+    /// As [`Self::submit`], for a request that also makes `staged` paths which it does not name.
+    pub(super) async fn submit_making(
+        &self,
+        signed_update: &SignedUpdate,
+        staged: &[String],
+    ) -> Result<Certified<Outcome>, Error> {
         let is_repeat = signed_update.was_sent();
         let mut update = signed_update.clone();
         let mut began = Instant::now();
@@ -114,7 +123,7 @@ impl User {
             update = self
                 .session
                 .successor_as(&update, update.request().op.clone().with_names(Names::Cleared(stamp)));
-            match Box::pin(self.clear_names(update.request(), &outcome.certificate.header.range)).await {
+            match Box::pin(self.clear_names(update.request(), staged, &outcome.certificate.header.range)).await {
                 Ok(()) => {}
                 // An earlier call may have cleared them, and sent the successor.
                 Err(_) if is_repeat => return self.recall(&update.request().key, update.ticket()).await,
@@ -125,11 +134,11 @@ impl User {
     }
 
     /// Clears those parts of the request's names that are outside its ring's range.
-    async fn clear_names(&self, request: &Request, own: &KeyRange) -> Result<(), Error> {
+    async fn clear_names(&self, request: &Request, staged: &[String], own: &KeyRange) -> Result<(), Error> {
         let project = request.key.project;
         let mut names = BTreeSet::new();
         let Op::Provided(provided) = &request.op else { return Ok(()) };
-        for (index, path) in request.made_paths().enumerate() {
+        for (index, path) in request.made_paths().chain(staged.iter().map(String::as_str)).enumerate() {
             for name in folder_names(path) {
                 if !own.contains(&Key::new(project, name)) && !provided.keeps_pair(index, name.len()) {
                     names.insert(&path[..=name.len()]);

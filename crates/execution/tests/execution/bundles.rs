@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_proof::bundle::{Bundled, bundle_id};
+use keel_proof::bundle::{Bundled, NO_FOLDER, bundle_id};
 use keel_proof::content::Content;
 use keel_proof::grant::GrantChange;
 use keel_proof::limits::OPEN_PUBLICATIONS;
@@ -168,4 +168,70 @@ fn u5_a_killed_commands_bundle_ends_within_minutes() {
     assert_eq!(ring.counted().bytes(), 60_000);
     ring.beat(130);
     assert_eq!(ring.counted().bytes(), 0);
+}
+
+fn without_folder(nonce: u64) -> Op {
+    let content = Content::of_chunk(&[7; 10]);
+    let op = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
+    Op::Bundled(Bundled { nonce, folder_bytes: NO_FOLDER, op }.into()).with_names(Names::Tree)
+}
+
+/// DS2a.
+#[test]
+fn u5_a_bundle_without_a_folder_takes_any_paths_of_one_ring_from_ruleset_4() {
+    assert_eq!(Ring::with_project_under(Ruleset::V3).run(OWNER, file("a/out"), without_folder(1)), INVALID);
+    let mut lower = Ring::with_project();
+    lower.split(Some("m"));
+    let upper = lower.child_ring();
+    for (mut ring, paths) in [(lower, ["a/out", "done"]), (upper, ["n/out", "z"])] {
+        assert_eq!(paths.map(|path| ring.run(OWNER, file(path), without_folder(1))), [number(1); 2]);
+        assert_eq!(ring.present_files(), sized(&[]));
+        assert_eq!(ring.run(OWNER, file(paths[1]), publish(OWNER, 1, 2)), DONE);
+        assert_eq!((ring.present_files(), ring.counted().bytes()), (sized(&paths.map(|it| (it, 10))), 20));
+    }
+}
+
+#[test]
+fn u5_a_split_that_takes_a_change_from_a_bundle_without_a_folder_refuses_it() {
+    let spans_rings = Outcome::Refused(Refusal::SpansRings);
+    for (at, outcome, bytes) in [("z", DONE, 20), ("m", spans_rings, 0)] {
+        let mut lower = Ring::with_project();
+        ["a/out", "n/done"].into_iter().for_each(|path| _ = lower.run(OWNER, file(path), without_folder(1)));
+        lower.split(Some(at));
+        let mut halves = [lower.child_ring(), lower];
+        assert_eq!(halves[0].run(OWNER, file("zz"), without_folder(1)), spans_rings);
+        assert_eq!(halves[0].run(OWNER, file("zz"), publish(OWNER, 1, 2)), spans_rings);
+        assert_eq!(halves[1].run(OWNER, file("a/out"), publish(OWNER, 1, 2)), outcome);
+        halves.iter_mut().for_each(|ring| ring.idle(400));
+        assert_eq!(halves.iter().map(|ring| ring.counted().bytes()).sum::<u64>(), bytes);
+    }
+}
+
+#[test]
+fn u5_each_name_of_a_bundle_without_a_folder_needs_the_stamp_that_a_plain_save_would() {
+    let mut ring = Ring::with_project();
+    ring.split(Some("m/5"));
+    ["a", "m"].into_iter().for_each(|path| _ = ring.run(OWNER, file(path), without_folder(1)));
+    let Outcome::Refused(Refusal::Uncleared(stamp)) = ring.run(OWNER, file("a"), publish(OWNER, 1, 2)) else {
+        panic!("another ring may have a folder of that name");
+    };
+    assert_eq!(ring.run(OWNER, file("a"), publish(OWNER, 1, 2).with_names(Names::Cleared(stamp))), DONE);
+}
+
+#[test]
+fn u5_a_guest_publishes_a_bundle_without_a_folder_only_while_she_may_make_each_change() {
+    for right in [Right::Add, Right::Write] {
+        let mut ring = Ring::with_project();
+        let grant = |folder: &str, right| {
+            let change = GrantChange { who: public(GUEST), folder: folder.into(), right, until: None, link: None };
+            Op::Grant(change.into())
+        };
+        ["d/", "e/"].into_iter().for_each(|folder| _ = ring.run(OWNER, file(""), grant(folder, Some(right))));
+        let outcomes = ["d/a", "e/a", "f/a"].map(|path| ring.run(GUEST, file(path), without_folder(1)));
+        assert_eq!(outcomes, [number(1), number(1), DENIED]);
+        assert_eq!(ring.run(OWNER, file(""), grant("e/", None)), DONE);
+        assert_eq!(ring.run(GUEST, file("d/a"), publish(GUEST, 1, 2)), DENIED);
+        assert_eq!(ring.run(OWNER, file(""), grant("e/", Some(right))), DONE);
+        assert_eq!(ring.run(GUEST, file("d/a"), publish(GUEST, 1, 2)), DONE);
+    }
 }

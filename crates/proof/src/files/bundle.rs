@@ -5,7 +5,8 @@ use std::io;
 use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, Op, PublicKey, Request, RequestId};
+use crate::publication::Publication;
+use crate::{Hash, KeyRange, Op, ProjectId, PublicKey, Request, RequestId};
 
 /// The first bytes of an encoded [`Op::Save`], [`Op::Delete`] and [`Op::Extending`].
 const CHANGES: [u8; 3] = [0, 1, 47];
@@ -13,12 +14,18 @@ const CHANGES: [u8; 3] = [0, 1, 47];
 /// No request's id begins with this, so no other publication's does.
 const MARK: [u8; 12] = [0; 12];
 
+/// In place of a folder's length, from ruleset 4: the bundle has no folder, and takes any path that its ring holds.
+pub const NO_FOLDER: u16 = u16::MAX;
+
+/// Ends the place of such a bundle, and no bundle's folder.
+const PLACE_ENDING: char = '\0';
+
 /// A save or a delete that is checked now, and made when its bundle is published.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Bundled {
     /// Tells the author's bundles apart.
     pub nonce: u64,
-    /// The bundle's folder is so many bytes of the request's path.
+    /// The bundle's folder is so many bytes of the request's path, unless this is [`NO_FOLDER`].
     pub folder_bytes: u16,
     pub op: Op,
 }
@@ -43,6 +50,24 @@ pub fn bundle_id(author: &PublicKey, nonce: u64) -> RequestId {
 
 pub fn is_bundle(publication: RequestId) -> bool {
     publication.0.0.starts_with(&MARK)
+}
+
+/// Where among a project's paths this ring keeps a bundle that has no folder. A split leaves it with the first half.
+pub fn place_in(range: &KeyRange, project: ProjectId) -> String {
+    let start = if range.start.project == project { &range.start.path } else { "" };
+    format!("{start}{PLACE_ENDING}")
+}
+
+impl Publication {
+    /// Whether it is a bundle whose `folder` is only its [place](place_in).
+    pub fn has_no_folder(&self) -> bool {
+        is_bundle(self.id) && self.folder.ends_with(PLACE_ENDING)
+    }
+
+    /// What all its paths begin with. A change is staged under the rest.
+    pub fn prefix(&self) -> &str {
+        if self.has_no_folder() { "" } else { &self.folder }
+    }
 }
 
 impl Request {

@@ -12,7 +12,7 @@ pub struct Publication {
     /// The request that began it.
     pub id: RequestId,
     pub author: PublicKey,
-    /// The prefix of all the paths that it may change.
+    /// The prefix of all the paths that it may change, unless it [has none](Self::has_no_folder).
     pub folder: String,
     /// The steady time of its last request.
     pub touched: Time,

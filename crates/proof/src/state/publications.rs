@@ -21,7 +21,7 @@ fn staged_key(publication: &Publication, name: &[u8]) -> Vec<u8> {
     [&schema::history_prefix(&publication.folder), &publication.id.0.0[..], name].concat()
 }
 
-/// The length of the path whose staged change has this key.
+/// The length of the folder and the name of the staged change that has this key.
 pub(super) fn path_length(staged_key: &[u8]) -> usize {
     staged_key.len().saturating_sub(1 + size_of::<crate::RequestId>())
 }
@@ -81,7 +81,7 @@ impl Changes {
         let mut changes = Vec::with_capacity(bundle.changes as usize);
         while let Some((place, staged)) = self.map.last_entry_in_range(&staged_part, &first, &past)? {
             let name = String::from_utf8_lossy(&place[first.len()..]);
-            let key = Key::new(project, [&bundle.folder, &*name].concat());
+            let key = Key::new(project, [bundle.prefix(), &*name].concat());
             changes.push(StagedChange { latest: self.latest(&key)?, key, staged });
             past = place;
         }

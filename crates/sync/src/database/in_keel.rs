@@ -83,7 +83,9 @@ async fn bundle_alone<Noted: Future<Output = Result<(), Error>>>(
 ) -> Result<Vec<Saved>> {
     let folder = Key::new(database.project, split(&database.address.path).0);
     for _ in 0..TRIES {
-        let Some(bundle) = user.bundle(&folder) else { return add_apart(user, database, parts, note).await };
+        let paths = || parts.iter().map(|part| part.to.address.path.clone()).collect();
+        let bundle = user.bundle(&folder).or_else(|| user.bundle_without_folder(folder.project, paths()));
+        let Some(bundle) = bundle else { return add_apart(user, database, parts, note).await };
         let staging = Staging::of(&bundle);
         let published = async {
             let turn = turn.in_bundle(&staging);
@@ -91,7 +93,7 @@ async fn bundle_alone<Noted: Future<Output = Result<(), Error>>>(
             let mut saved = try_join_all(stagings).await?;
             let update = bundle.prepare(parts.len() as u32)?;
             note(update.request_key().id).await?;
-            let certificate = Saved::of(user.submit(&update).await?)?.certificate;
+            let certificate = Saved::of(bundle.publish(&update).await?)?.certificate;
             saved.iter_mut().for_each(|saved| saved.certificate = certificate.clone());
             anyhow::Ok(saved)
         };
@@ -111,7 +113,7 @@ async fn bundle_alone<Noted: Future<Output = Result<(), Error>>>(
     Err(Crowded.into())
 }
 
-/// She has no bundle in a folder that a split runs through. So the logs are empty while the database changes.
+/// She has no bundle where a split parts the database from its logs. So the logs are empty while the database changes.
 async fn add_apart<Noted: Future<Output = Result<(), Error>>>(
     user: &User,
     database: &Remote,

@@ -7,7 +7,8 @@ use keel_client::{Bundle, Certified, Class, Error};
 use keel_proof::{Outcome, Refusal};
 use tokio::sync::watch::Sender;
 
-use super::{Changes, InSteps, Pass, Pending, Worker};
+use super::{Changes, InSteps, Pass, Pending, TRIES, Worker};
+use crate::database::companions;
 use crate::turns::{Staging, Waits};
 use crate::{Remote, keel_cause};
 
@@ -31,7 +32,7 @@ pub enum Tried<Note> {
 
 impl<W: Worker> Pass<'_, W> {
     pub(super) async fn try_bundle(&self, jobs: &[Pending<'_, W::Task>], tries_left: u32) -> Tried<W::Note> {
-        let Some((bundle, folder)) = folder_of(jobs).and_then(|it| self.user.bundle(&it.key()).zip(Some(it)))
+        let Some((bundle, folder)) = folder_of(jobs).and_then(|it| self.bundle_for(&it, jobs).zip(Some(it)))
         else {
             return Tried::Unfit(InSteps::SpansRings);
         };
@@ -69,6 +70,8 @@ impl<W: Worker> Pass<'_, W> {
                 failure = Some(anyhow::Error::new(Crowded).context(folder.address.to_string()));
             }
             Some(Refusal::TooMuchToPublish) => return Tried::TooLarge,
+            // A split may have left all the changes in one half.
+            Some(Refusal::SpansRings) if tries_left == TRIES => return Tried::Overtaken,
             Some(Refusal::SpansRings) => return Tried::Unfit(InSteps::SpansRings),
             // What is staged counts in full, beside all that it will replace.
             Some(Refusal::Quota) if self.replaces_a_file(jobs).await => return Tried::Unfit(InSteps::NoRoom),
@@ -82,6 +85,37 @@ impl<W: Worker> Pass<'_, W> {
             *first = Err(failure);
         }
         Tried::Ended(results)
+    }
+
+    fn bundle_for(&self, folder: &Remote, jobs: &[Pending<'_, W::Task>]) -> Option<Bundle> {
+        self.user.bundle(&folder.key()).or_else(|| {
+            let mut paths = Vec::new();
+            for Pending { job, .. } in jobs {
+                let path = &job.to.as_ref()?.address.path;
+                paths.push(path.clone());
+                if !job.is_one_request {
+                    paths.extend(companions(path));
+                }
+            }
+            paths.retain(|path| !path.is_empty());
+            self.user.bundle_without_folder(folder.project, paths)
+        })
+    }
+
+    /// If one ring holds all of a step but the markers of folders above it, takes those out, to follow the step. Its files
+    /// make those folders anyway.
+    pub(super) fn take_markers_above<'a>(&self, step: &mut Vec<Pending<'a, W::Task>>) -> Vec<Pending<'a, W::Task>> {
+        let ring_of = |to: &Remote| self.user.client().ring_of(&to.key()).ok();
+        let all = || step.iter().filter_map(|it| it.job.to.as_ref());
+        let files = all().filter(|to| !is_marker(to));
+        let Some(first) = files.min_by_key(|to| &to.address.path).cloned() else { return Vec::new() };
+        let ring = ring_of(&first);
+        let is_above = |to: &Remote| is_marker(to) && first.address.path.starts_with(&to.address.path);
+        if !all().all(|to| is_above(to) || ring_of(to) == ring) {
+            return Vec::new();
+        }
+        let is_elsewhere = |to: &Remote| is_above(to) && ring_of(to) != ring;
+        step.extract_if(.., |it| it.job.to.as_ref().is_some_and(is_elsewhere)).collect()
     }
 
     /// Stages each job. Once all have sent their requests, it also asks for the bundle to be published, which saves a round
@@ -132,9 +166,13 @@ impl<W: Worker> Pass<'_, W> {
         let update = bundle.prepare(changes as u32)?;
         let tasks = Vec::from_iter(jobs.iter().map(|it| &it.job.task));
         self.worker.note_request(&tasks, update.request_key().id).await?;
-        let outcome = self.user.submit(&update).await?;
+        let outcome = bundle.publish(&update).await?;
         outcome.saved().map(|_| outcome)
     }
+}
+
+fn is_marker(to: &Remote) -> bool {
+    to.address.path.is_empty() || to.address.path.ends_with('/')
 }
 
 /// The deepest folder in Keel that holds all that these jobs save.

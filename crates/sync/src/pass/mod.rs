@@ -118,9 +118,8 @@ impl<W: Worker> Pass<'_, W> {
             let (count, why) = steps::next(left.iter().map(|it| it.job), most);
             why.into_iter().for_each(self.on_steps);
             let mut later = left.split_off(count);
-            let given_up = self.read_ahead(&mut left, &mut later, take).await;
-            let given_up = match given_up {
-                0 => Box::pin(self.save_step(&left, take)).await,
+            let given_up = match self.read_ahead(&mut left, &mut later, take).await {
+                0 => Box::pin(self.save_step_and_markers(&mut left, take)).await,
                 given_up => Some(given_up),
             };
             match given_up {
@@ -210,6 +209,23 @@ impl<W: Worker> Pass<'_, W> {
         let read = self.worker.read(&job.task).await?;
         let stored = try_join_all(read.into_iter().map(|ready| ready.stored(self.user))).await;
         stored.with_context(|| job.address())
+    }
+
+    /// As [`Self::save_step`]. The markers that another ring holds follow it.
+    async fn save_step_and_markers(
+        &self,
+        step: &mut Vec<Pending<'_, W::Task>>,
+        take: &impl Fn(Result<Changes<W::Note>>),
+    ) -> Option<usize> {
+        let markers = self.take_markers_above(step);
+        match self.save_step(step, take).await {
+            Some(0) => Some(self.run_in_turns(&markers, take).await),
+            Some(given_up) => Some(given_up + markers.len()),
+            None => {
+                step.splice(..0, markers);
+                None
+            }
+        }
     }
 
     /// Returns how many jobs were never begun, or `None` if the step is too large for a bundle.

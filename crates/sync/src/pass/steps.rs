@@ -28,7 +28,7 @@ impl fmt::Display for InSteps {
             Self::Many => "it has over 10,000 changes",
             Self::LongRecords => "its names and labels are too long for one",
             Self::Slow => "it takes over a day",
-            Self::SpansRings => "its folder spans several rings",
+            Self::SpansRings => "it spans several rings",
             Self::NoRoom => "the quota has no room for both the old files and the new",
         };
         write!(f, "this appears in Keel in several steps, oldest files first, because {why}")

@@ -69,15 +69,35 @@ fn copies_into_one_folder_share_no_name_in_their_bundles() {
 
 /// DS2.
 #[test]
-fn a_pass_whose_folder_spans_rings_says_so() {
+fn a_pass_that_spans_rings_says_so() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    shell.script("keel admin split --at demo/m --yes; mkdir -p job/a job/b; touch job/a/out job/b/done");
+    shell.script("keel admin split --at demo/m --yes; mkdir -p job/a job/z; touch job/a/out job/z/done");
     for copy in ["sync", "cp -r"] {
         let said = shell.script(&format!("keel {copy} job/ keel://demo/ 2>&1"));
-        assert_eq!(said.matches("its folder spans several rings").count(), 1, "{said}");
+        assert_eq!(said.matches("it spans several rings").count(), 1, "{said}");
         let said = shell.script(&format!("keel {copy} job keel://demo/job 2>&1"));
         assert!(!said.contains(IN_STEPS), "{said}");
+    }
+}
+
+/// DS2a. The second ring holds neither the folder's marker, nor the name that a file `d` or `d/m` would have.
+#[test]
+fn a_pass_within_one_ring_is_one_step_though_its_folder_spans_rings() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.run("admin split --at demo/d/m/ --yes");
+    for (top, folder) in [("", "a"), ("d/", "m"), ("d/", "a")] {
+        for (nth, copy) in ["sync", "cp -r"].into_iter().enumerate() {
+            let last = if folder == "m" { "z" } else { "b" };
+            let names = [format!("{folder}/out{nth}"), format!("{last}{nth}/done"), format!("{last}{nth}.log")];
+            shell.script("rm -rf job");
+            names.iter().for_each(|name| shell.write(&format!("job/{name}"), "x"));
+            let said = shell.script(&format!("keel {copy} job/ keel://demo/{top} 2>&1"));
+            assert!(!said.contains(IN_STEPS), "{said}");
+            let made_by = names.map(|name| shell.json(&format!("log keel://demo/{top}{name}"), "request"));
+            assert!(made_by.iter().all(|it| *it == made_by[0]), "{copy} to {top}: {made_by:?}");
+        }
     }
 }
 
