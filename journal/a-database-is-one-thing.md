@@ -30,4 +30,4 @@ All were weighed by reasoning.
 ## What is left
 
 - A log that the user excludes is left out, as before, and so is the log of a database that `cp` is given alone. Many people exclude `*-wal`, and to refuse would stop their syncs. Such a copy may lack commits, or have half of one.
-- A database is known by its header. During the first transaction of a new one, SQLite may not have written that yet.
+- In Keel a database is known only by its header, which SQLite writes when the first transaction commits. So a download does not tie an unfinished new one to its journal. On a disk the journal tells ([UP17](bugs/UP17.md)).

@@ -1,6 +1,6 @@
 # DS2: a sync to the top of a split project was not one step, and did not say so
 
-**State:** fixed in part. What is left is [DS2a](DS2a.md).
+**State:** fixed, with [DS2a](DS2a.md)
 
 **Found by:** a model, testing release 0.3.0.
 
@@ -22,4 +22,4 @@ The pass still takes turns, so its order is that of [ND5a](ND5a.md). To end that
 
 ## Tests
 
-`a_pass_whose_folder_spans_rings_says_so`, in `cli/tests/cluster/sync/passes.rs`.
+`a_pass_that_spans_rings_says_so`, in `cli/tests/cluster/sync/passes.rs`.

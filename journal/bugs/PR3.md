@@ -1,19 +1,25 @@
-# PR3: a link's holder cannot `sync` again once a file has changed
+# PR3: a link's holder could not `sync` again once a file had changed
 
-**State:** open
+**State:** fixed
+
+**Found by:** a model, testing release 0.3.0.
 
 ## How it showed
 
-A model found it. A profile from `keel link open` synced the link's folder, and the owner replaced one file. Every later sync exited with 6, also with `--force` or `--discard`, and held back new files too. `cp -r` read all of it. It breaks P862.
+A profile from `keel link open` synced the link's folder, and the owner replaced one file. Every later sync exited with 6, also with `--force` or `--discard`, and held back new files too.
 
 ## Cause
 
-A link has no history (rule W29), so `User::history` answers `Denied`. Sync takes that for an error in `is_in_history` and `Judge::last_fetched`, and by reading in `Stored::earlier` and `Judge::goes_on_from`.
+A link has no history (rule W29), so `User::history` answers `Denied`. Sync took that for an error.
 
 ## Fix
 
-None has been tried. A question that only saves work, or proves a spare copy, should treat `Denied` as unknown.
+To her every old version has expired, which sync already allows for. One function asks for the history of a source.
+
+## Cost
+
+Each file that her sync replaces or deletes goes to the kept folder.
 
 ## Tests
 
-`audit/bugs/PR3.sh`, which is expected to fail.
+`a_links_holder_syncs_again_after_a_change_and_a_delete`, in `cli/tests/cluster/sync/passes.rs`.

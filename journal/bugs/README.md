@@ -44,7 +44,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CN4](CN4.md): Python's `put`, `get` and `cat` of a folder fail on a narrow link
 - [CO42a](CO42a.md): `ok-to-stop` counts a member whose content disk is slow
 - [CU3](CU3.md): one lost file keeps a project's erased versions
-- [DS2a](DS2a.md): a sync to the top of a split project appears in steps, though its files are in one ring
 - [FC12](FC12.md): an upload makes another program's `open` fail
 - [FE2a](FE2a.md): after a rename elsewhere in the mount, a new folder's rename needs twice its size in quota
 - [FG4](FG4.md): S3 tools do not remove a folder that was saved under umask 027
@@ -106,7 +105,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [OV3](OV3.md): a gateway that was short of cores stays slow long after they are back
 - [OV4](OV4.md): a user who floods saves over 50 connections is not throttled
 - [PR1a](PR1a.md): a link outlives a folder that a sync has emptied
-- [PR3](PR3.md): a link's holder cannot `sync` again once a file has changed
 - [PR5](PR5.md): one long name stops every `sync` of its folder, and breaks its zip
 - [PU5a](PU5a.md): an S3 tool's own pattern passes over a link to a folder
 - [PU13](PU13.md): tools stop in a mount for want of a named pipe or a hard link
@@ -123,6 +121,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
 - [UC3a](UC3a.md): `rm -r` of files with long paths uses up the one small disk that is nearly full
 - [UC4](UC4.md): `sync --delete` deletes nothing on full disks
+- [UP15a](UP15a.md): a sync of rewritten files that is refused for quota makes the next upload wait, and exit with 5
 - [UR5a](UR5a.md): removals by a site key that a restore has lost wait for her next invitation
 - [UR7](UR7.md): a link outlives a folder whose last file is deleted
 - [WB8](WB8.md): a deleted folder cannot be restored unless the quota has room for it twice
@@ -324,6 +323,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CU2](CU2.md): a replay brought erased bytes to a member that never had them
 - [DS1](DS1.md): a retried `cp -r` saved a pipe as an empty file
 - [DS2](DS2.md): a sync to the top of a split project was not one step, and did not say so
+- [DS2a](DS2a.md): a sync to the top of a split project appeared in steps, though its files were in one ring
 - [DS3](DS3.md): a marker was saved without its output, if that lay in a folder that could not be read
 - [DV1](DV1.md): `unshare` in a private project left the person's other device
 - [DV2](DV2.md): whoever may only add could not copy a database
@@ -1040,6 +1040,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [PC17](PC17.md): `device rm NAME` could not be run again
 - [PR1](PR1.md): after a shared folder was renamed or deleted, its link and its guests read whatever next took its name
 - [PR2](PR2.md): renaming a large folder stopped at the quota, and left it in two places
+- [PR3](PR3.md): a link's holder could not `sync` again once a file had changed
 - [PR4](PR4.md): a split folder's zip lacked a file that was moved during the download
 - [PR6](PR6.md): `keel serve` took settings that cannot work
 - [PR7](PR7.md): a range past the end of a file was answered with the whole file
@@ -1175,7 +1176,18 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [UP4](UP4.md): `remove` went by a stale denial
 - [UP5](UP5.md): the collector deleted a live version's chunks while its index was away
 - [UP6](UP6.md): the upgrade page failed a new operator
+- [UP7](UP7.md): `cp -r` left an old log beside a newer database, if a reader had opened it
+- [UP8](UP8.md): `cp -r --if-absent` saved nothing beside an open database that Keel had
+- [UP9](UP9.md): `cp` of a database from an earlier state left the newer log beside it
 - [UP10](UP10.md): `keel restore` put an old database beside a later log
+- [UP10a](UP10a.md): `restore -r` brought back a database's old log
+- [UP11](UP11.md): two racing syncs left one writer's database beside the other's log
+- [UP12](UP12.md): a watch sent a marker without outputs that had got a `chmod`
+- [UP13](UP13.md): a watch sent a marker without a database that was only being read
+- [UP14](UP14.md): `cp -r` counted each folder as 4 kB of the quota
+- [UP15](UP15.md): a copy that was refused for quota made the next one fail
+- [UP16](UP16.md): a download of a database conflicted with its own change
+- [UP17](UP17.md): a new SQLite database was saved with the journal that empties it
 - [UR1](UR1.md): a sign-out from an old page ended nothing
 - [UR2](UR2.md): a lost browser got her next key, if the site had restarted
 - [UR3](UR3.md): a machine that a lost browser had invited joined after the sign-out

@@ -67,6 +67,8 @@ pub enum Conflict {
     BothKinds,
     #[error("left alone, because {0} is not copied, and a database and its logs go together")]
     PartOfDatabase(String),
+    #[error("not saved, because someone else has just changed this database or its log")]
+    DatabaseChanged,
     #[error(
         "not saved, because the old log {0} would undo a database; `keel rm` that first, or copy from a file"
     )]

@@ -34,6 +34,8 @@ pub struct Copier<'a> {
     /// They are added to those that the source gives a file.
     pub labels: &'a Metadata,
     pub links: &'a LinkRule,
+    /// Whether the user has not asked for this path of a source in Keel.
+    pub is_left_out: &'a dyn Fn(&str) -> bool,
     /// Called as each transfer's bytes have moved.
     pub on_job: &'a dyn Fn(),
     /// Called before anything is saved, if the copy does not appear in Keel at once.
@@ -203,19 +205,27 @@ impl Copier<'_> {
                 }
                 Transfer::Download(_, path) => path.with_ending(ending).is_taken(),
             };
-            // One that the source has too may be copied by another command.
-            if is_there && !self.has_log(&logs.database, ending).await? {
+            if is_there && !self.leaves_log_out(&logs.database, ending).await? {
                 logs.old.push(ending);
             }
         }
         Ok((copies_any || !logs.old.is_empty()).then_some(logs))
     }
 
-    async fn has_log(&self, database: &Entry, ending: &str) -> Result<bool> {
+    /// Whether the source has this log, and the user has left it out, perhaps for another command to copy. ⚠ Any other that
+    /// the listing lacks has come since, and says nothing of the destination's. Nor does a reader's empty one.
+    async fn leaves_log_out(&self, database: &Entry, ending: &str) -> Result<bool> {
         match database {
-            Entry::Local(file) => Ok(file.path.with_ending(ending).is_taken()),
-            Entry::Keel(file) => Ok(self.has(self.user, file.key.clone(), ending).await? == Some(true)),
-            Entry::Implied => Ok(false),
+            Entry::Local(file) => Ok(file.left_out_logs.has(ending)
+                && LocalEntry::at(&file.path.with_ending(ending))?.is_some_and(|log| log.size() > 0)),
+            Entry::Keel(file) if (self.is_left_out)(&format!("{}{ending}", file.key.path)) => {
+                // The log must be of the state that is copied, which may be a snapshot, a time or an old version.
+                let reader = self.user.reader_of(file.key.project, &file.address.project).await?;
+                let latest = reader.stat(&file.key, Pick::Latest, Recency::Fresh).await?.value;
+                Ok(latest.is_some_and(|latest| latest.number == file.number)
+                    && self.has(&reader, file.key.clone(), ending).await? == Some(true))
+            }
+            Entry::Keel(_) | Entry::Implied => Ok(false),
         }
     }
 
@@ -304,7 +314,7 @@ impl Copier<'_> {
         if source.size() == u64::MAX && has_whole_pages(ready.size()) {
             Box::pin(self.require_no_log(to)).await?;
         }
-        Ok(vec![ready])
+        Ok(vec![ready.guarded_against_logs(self.user)])
     }
 
     /// The database comes first, and the logs in their order.
@@ -321,9 +331,13 @@ impl Copier<'_> {
             }
             parts.push(ready);
         }
-        if let Some(reading) = reading {
-            reading.require_one_state(self.user).await?;
-        }
+        let Some(reading) = reading else { return Ok(parts) };
+        let mut absent = reading.require_one_state(self.user).await?;
+        let path = database.destination();
+        let is_copied =
+            |ending| logs.copied.iter().any(|it| it.destination().strip_prefix(&path) == Some(ending));
+        absent.retain(|ending| !is_copied(ending) && !logs.old.contains(ending));
+        parts[0].guard(self.user, absent.iter().map(|it| (format!("{path}{it}"), Condition::Absent)));
         Ok(parts)
     }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keel::raw::Links;
-use keel_client::{Attributes, Error, Kind, LeftBehind, Lister, Profile, Recency, User, WHOLE, origin_of};
+use keel_client::{
+    Attributes, Certified, Error, Kind, LeftBehind, Lister, Profile, Recency, User, WHOLE, origin_of,
+};
 use keel_proof::content::Content;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{
@@ -165,8 +167,8 @@ impl Stored {
     /// Another version of this file, unless it has expired.
     pub(crate) async fn earlier(&self, user: &User, number: VersionNumber) -> Result<Option<Self>> {
         let next = VersionNumber(number.0.saturating_add(1));
-        let page = user.history(&self.key, Some(next), 1, Recency::NEVER_BACKWARD).await?;
-        let version = page.value.into_iter().find(|it| it.number == number);
+        let version =
+            known_versions(user, &self.key, Some(next), 1).await?.into_iter().find(|it| it.number == number);
         Ok(version.and_then(|it| Self::of(self.address.clone(), self.key.project, it)))
     }
 
@@ -214,6 +216,29 @@ impl Stored {
     }
 }
 
+/// A page of a file's history. A link's holder is shown none (rule W29), so to her every old version has expired.
+async fn history_if_shown(
+    user: &User,
+    key: &Key,
+    before: Option<VersionNumber>,
+    limit: u32,
+) -> Result<Option<Certified<Vec<Version>>>> {
+    match user.history(key, before, limit, Recency::NEVER_BACKWARD).await {
+        Err(Error::Denied) => Ok(None),
+        page => Ok(Some(page?)),
+    }
+}
+
+/// The versions of [`history_if_shown`].
+pub(crate) async fn known_versions(
+    user: &User,
+    key: &Key,
+    before: Option<VersionNumber>,
+    limit: u32,
+) -> Result<Vec<Version>> {
+    Ok(history_if_shown(user, key, before, limit).await?.map(|page| page.value).unwrap_or_default())
+}
+
 /// Whether Keel proves that one of this file's recent versions has this content, and stays for [`LEAST_HISTORY`].
 ///
 /// ⚠ A version that was stored in an earlier era proves nothing, since a recovery can keep a version whose bytes are lost.
@@ -221,7 +246,7 @@ impl Stored {
 pub(crate) async fn is_in_history(user: &User, key: &Key, content: Content) -> Result<bool> {
     let (mut later, mut successor) = (0, None::<(VersionNumber, Time)>);
     for limit in HISTORY_PAGES {
-        let page = user.history(key, successor.map(|it| it.0), limit, Recency::NEVER_BACKWARD).await?;
+        let Some(page) = history_if_shown(user, key, successor.map(|it| it.0), limit).await? else { break };
         for version in page.iter() {
             if version.content != Some(content) {
                 (later, successor) = (later + 1, Some((version.number, version.time)));

@@ -8,14 +8,16 @@ use anyhow::{Result, ensure};
 use keel::Saved;
 use keel::raw::{Links, save_staged};
 use keel_client::{Attributes, Error, Kind, Md5, Recency, Staged, Timestamp, User};
-use keel_proof::{Condition, Key, Metadata, ProjectId, RequestId, VersionNumber};
+use keel_proof::limits::PATH_BYTES;
+use keel_proof::provided::Guard;
+use keel_proof::{Condition, Key, Metadata, ProjectId, Refusal, RequestId, VersionNumber};
 use tokio::io::AsyncRead;
 
 use crate::database::{Reading, is_empty_log, is_index, is_part_on_disk};
 use crate::entry::{is_at_rest, write_back};
 use crate::growing::{Changed, look_again, stage_start};
 use crate::turns::{Turn, has_gone};
-use crate::{Copied, Done, Entry, LocalEntry, Outdated, Remote, State, Stored, on_disk};
+use crate::{Conflict, Copied, Done, Entry, LocalEntry, Outdated, Remote, State, Stored, on_disk};
 
 pub enum Source {
     /// An entry that was found in a folder. A link is saved as a link.
@@ -164,6 +166,10 @@ pub(crate) struct Ready {
     metadata: Metadata,
     source: State,
     attributes: Attributes,
+    /// If it is a database that was read without a log, the endings of those that it might have had.
+    absent_logs: Vec<&'static str>,
+    /// What must be true of the database's other files when it is saved.
+    pub guards: Vec<Guard>,
 }
 
 impl Ready {
@@ -175,11 +181,11 @@ impl Ready {
         labels: &Metadata,
         spared: Attributes,
     ) -> Result<Self> {
-        let (ready, entry) = Self::read(user, source, to, labels, spared).await?;
+        let (mut ready, entry) = Self::read(user, source, to, labels, spared).await?;
         if let Some(entry) = entry {
             let mut reading = Reading::new(entry.clone(), Vec::new());
             reading.add(&entry, &ready);
-            Box::pin(reading.require_one_state_if_database(user)).await?;
+            ready.absent_logs = Box::pin(reading.require_one_state_if_database(user)).await?;
         }
         Ok(ready)
     }
@@ -214,7 +220,38 @@ impl Ready {
         if state.attributes.kind == Kind::File {
             metadata.extend(labels.clone());
         }
-        Ok((Self { to: to.clone(), staged, metadata, source: state, attributes }, entry))
+        let to = to.clone();
+        Ok((
+            Self {
+                to,
+                staged,
+                metadata,
+                source: state,
+                attributes,
+                absent_logs: Vec::new(),
+                guards: Vec::new(),
+            },
+            entry,
+        ))
+    }
+
+    /// Has its save fail unless each of these paths meets its condition. ⚠ Another writer may otherwise change a part of the
+    /// database that this one leaves alone. A path in another ring cannot be guarded.
+    pub fn guard(&mut self, user: &User, paths: impl IntoIterator<Item = (String, Condition)>) {
+        let key = self.to.key();
+        let is_near = |path: &str| {
+            path.len() <= PATH_BYTES && user.client().can_follow(&Key::new(key.project, path), &key)
+        };
+        let near = paths.into_iter().filter(|(path, _)| is_near(path));
+        self.guards.extend(near.map(|(path, condition)| Guard::Path(path, condition)));
+    }
+
+    /// For what [`Self::of`] has read, and whose destination has been found to have no log.
+    pub fn guarded_against_logs(mut self, user: &User) -> Self {
+        let logs =
+            self.absent_logs.iter().map(|it| (format!("{}{it}", self.to.address.path), Condition::Absent));
+        self.guard(user, Vec::from_iter(logs));
+        self
     }
 
     pub async fn empty(user: &User, to: &Remote) -> Result<Self> {
@@ -268,8 +305,13 @@ impl Ready {
         let is_bundled_marker = self.attributes.kind == Kind::Folder && turn.stager().is_some();
         let condition =
             if is_bundled_marker && condition == Condition::Always { Condition::Absent } else { condition };
-        let send = |condition, labels| turn.save(user, &key, self.staged.clone(), condition, labels, &note);
-        Ok(save_staged(user, &key, self.staged.content.size, self.metadata.clone(), condition, send).await?)
+        let staged = || self.staged.clone().provided(self.guards.clone());
+        let send = |condition, labels| turn.save(user, &key, staged(), condition, labels, &note);
+        let saved = save_staged(user, &key, self.size(), self.metadata.clone(), condition, send).await;
+        saved.map_err(|error| match error.as_raw() {
+            Error::Refused(Refusal::Guard) => Conflict::DatabaseChanged.into(),
+            _ => error.into(),
+        })
     }
 
     /// Stages it in a publication, which ends unless this is still the `latest` version.

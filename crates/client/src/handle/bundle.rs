@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use keel_proof::bundle::{Bundled, NO_FOLDER, bundle_id};
+use keel_proof::provided::Guard;
 use keel_proof::publication::Publish;
 use keel_proof::{Key, Op, Outcome, ProjectId, Ruleset};
 
@@ -63,13 +64,14 @@ impl Bundle {
         User { mode: Some(Arc::new(mode)), ..self.author.clone() }
     }
 
-    /// The request that makes all the changes, if this many are staged when it arrives. Each new version has its id.
-    pub fn prepare(&self, changes: u32) -> Result<SignedUpdate, Error> {
+    /// The request that makes all the changes, if this many are staged when it arrives and the guards hold. Each new version
+    /// has its id.
+    pub fn prepare(&self, changes: u32, guards: Vec<Guard>) -> Result<SignedUpdate, Error> {
         let publication = bundle_id(&self.author.key(), self.nonce);
         let publish = Publish { publication, changes, era: self.author.client.era_at(&self.key)? };
         let author = self.author.clone();
         let author = if author.keeps_pairs() { author.with_any_names() } else { author };
-        author.prepare(self.key.clone(), Op::Publish(publish))
+        author.prepare(self.key.clone(), Op::Publish(publish).provided(guards))
     }
 
     /// Submits what [`Self::prepare`] gave, and clears the bundle's names in other rings if it must (rule X9).
@@ -89,6 +91,10 @@ pub(super) fn bundled(nonce: u64, folder_bytes: u16, op: Op) -> Op {
     match op {
         Op::Save { .. } | Op::Delete { .. } | Op::Extending(_) => {
             Op::Bundled(Box::new(Bundled { nonce, folder_bytes, op }))
+        }
+        Op::Provided(mut provided) => {
+            provided.op = bundled(nonce, folder_bytes, provided.op);
+            Op::Provided(provided)
         }
         other => other,
     }

@@ -123,7 +123,9 @@ impl User {
             update = self
                 .session
                 .successor_as(&update, update.request().op.clone().with_names(Names::Cleared(stamp)));
-            match Box::pin(self.clear_names(update.request(), staged, &outcome.certificate.header.range)).await {
+            match Box::pin(self.clear_names(update.request(), staged, &outcome.certificate.header.range))
+                .await
+            {
                 Ok(()) => {}
                 // An earlier call may have cleared them, and sent the successor.
                 Err(_) if is_repeat => return self.recall(&update.request().key, update.ticket()).await,

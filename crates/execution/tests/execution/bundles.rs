@@ -223,7 +223,8 @@ fn u5_a_guest_publishes_a_bundle_without_a_folder_only_while_she_may_make_each_c
     for right in [Right::Add, Right::Write] {
         let mut ring = Ring::with_project();
         let grant = |folder: &str, right| {
-            let change = GrantChange { who: public(GUEST), folder: folder.into(), right, until: None, link: None };
+            let change =
+                GrantChange { who: public(GUEST), folder: folder.into(), right, until: None, link: None };
             Op::Grant(change.into())
         };
         ["d/", "e/"].into_iter().for_each(|folder| _ = ring.run(OWNER, file(""), grant(folder, Some(right))));

@@ -113,6 +113,7 @@ impl Restoring {
             for file in project.keel.user.deleted_among(project.id(), without_leases(items)).await? {
                 if let Some(item) =
                     file.last_kept.and_then(|kept| Item::of(project, file.path, kept, &file.delete))
+                    && !Box::pin(is_spent_log(project, &item.old.path, file.delete.time)).await?
                 {
                     lives.insert(item.old.path.clone(), (item.old.version.time, file.delete.time));
                     self.items.push(item);
@@ -310,6 +311,22 @@ async fn had_its_database(project: &Project, log: &str, moment: Time) -> Result<
     let earlier = project.keel.user.file_at(&project.key(path)?, &latest, moment).await?;
     let Earlier::Live(version) = earlier else { return Ok(false) };
     let Some(database) = Live::of(path.into(), *version) else { return Ok(false) };
+    Ok(logs_of(project, &database).await?.iter().any(|it| it == log))
+}
+
+/// Whether this is a log that was `deleted` no later than its database was last saved, and so belongs to an older state.
+async fn is_spent_log(project: &Project, log: &str, deleted: Time) -> Result<bool> {
+    let Some(path) = database_of(log).filter(|path| !path.is_empty() && !path.ends_with('/')) else {
+        return Ok(false);
+    };
+    let last_saved = match project.look_up(path, None).await?.value {
+        Some(delete) if delete.content.is_none() => {
+            project.keel.user.last_kept(&project.key(path)?, &delete).await?
+        }
+        latest => latest,
+    };
+    let database = last_saved.filter(|it| deleted <= it.time).and_then(|it| Live::of(path.into(), it));
+    let Some(database) = database else { return Ok(false) };
     Ok(logs_of(project, &database).await?.iter().any(|it| it == log))
 }
 

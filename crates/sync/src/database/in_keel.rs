@@ -7,12 +7,13 @@ use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use keel::Saved;
 use keel_client::{Certified, Error, Pick, Publication, Recency, User};
+use keel_proof::provided::Guard;
 use keel_proof::{Condition, Key, Op, Outcome, Refusal, RequestId, Version, VersionNumber};
 
 use crate::listing::split;
-use crate::turns::{Staging, Turn};
+use crate::turns::{Need, Staging, Turn};
 use crate::upload::{Latest, Ready};
-use crate::{Crowded, Remote, keel_cause};
+use crate::{Conflict, Crowded, Remote, keel_cause};
 
 /// A save of any other path with that beginning ends the publication.
 const TRIES: usize = 8;
@@ -37,6 +38,9 @@ pub async fn save_together<Noted: Future<Output = Result<(), Error>>>(
         return Ok(Vec::from_iter(only.save(user, *condition, turn, note).await?));
     }
     if let Some(stager) = turn.stager() {
+        if turn.need == Need::UnlessThere {
+            return add_unless_there(user, stager, parts, turn).await;
+        }
         return try_join_all(parts.iter().map(|part| part.add_to_bundle(user, stager, turn))).await;
     }
     turn.come().await?;
@@ -73,6 +77,20 @@ pub async fn is_taken_for_adder(user: &User, log: &Remote) -> Result<bool> {
     }
 }
 
+/// The bundle goes on without a database that is there already, so no log may be staged until that is known.
+async fn add_unless_there(user: &User, stager: &User, parts: &[Part], turn: &Turn) -> Result<Vec<Saved>> {
+    let mut saved = Vec::new();
+    for part in parts {
+        match part.add_to_bundle(user, stager, turn).await {
+            Err(error) if !saved.is_empty() && matches!(keel_cause(&error), Some(Error::Conflict { .. })) => {
+                return Err(Conflict::OldLog(part.to.address.to_string()).into());
+            }
+            staged => saved.push(staged?),
+        }
+    }
+    Ok(saved)
+}
+
 /// For whoever may begin no publication.
 async fn bundle_alone<Noted: Future<Output = Result<(), Error>>>(
     user: &User,
@@ -91,7 +109,7 @@ async fn bundle_alone<Noted: Future<Output = Result<(), Error>>>(
             let turn = turn.in_bundle(&staging);
             let stagings = parts.iter().map(|part| part.add_to_bundle(user, &staging.stager, &turn));
             let mut saved = try_join_all(stagings).await?;
-            let update = bundle.prepare(parts.len() as u32)?;
+            let update = bundle.prepare(parts.len() as u32, guards_of(parts).cloned().collect())?;
             note(update.request_key().id).await?;
             let certificate = Saved::of(bundle.publish(&update).await?)?.certificate;
             saved.iter_mut().for_each(|saved| saved.certificate = certificate.clone());
@@ -106,7 +124,7 @@ async fn bundle_alone<Noted: Future<Output = Result<(), Error>>>(
             // It ends by itself otherwise.
             _ = bundle.abandon().await;
         }
-        if !matches!(cause, Some(Error::Refused(Refusal::Overtaken | Refusal::Outdated))) {
+        if !matches!(cause, Some(Error::Refused(Refusal::Overtaken | Refusal::Outdated | Refusal::Guard))) {
             return Err(error);
         }
     }
@@ -181,6 +199,17 @@ async fn publish<Noted: Future<Output = Result<(), Error>>>(
     turn: &Turn,
     note: impl Fn(RequestId) -> Noted,
 ) -> Result<Vec<Saved>> {
+    // Any later write to one of these ends the publication.
+    for guard in guards_of(parts) {
+        let Guard::Path(path, condition) = guard else { continue };
+        let to = Remote { address: parts[0].to.address.with_path(path), ..parts[0].to };
+        match (Part { to, condition: *condition, save: None }).require_condition(user).await {
+            Err(error) if matches!(keel_cause(&error), Some(Error::Conflict { .. })) => {
+                return Err(Conflict::DatabaseChanged.into());
+            }
+            held => held?,
+        };
+    }
     let stager = publication.stager();
     let replaced = try_join_all(parts.iter().map(|part| part.stage(user, &stager, turn))).await?;
     let update = publication.prepare(parts.len() as u32)?;
@@ -195,6 +224,10 @@ async fn publish<Noted: Future<Output = Result<(), Error>>>(
         saved.push(next);
     }
     Ok(saved)
+}
+
+fn guards_of(parts: &[Part]) -> impl Iterator<Item = &Guard> {
+    parts.iter().flat_map(|part| &part.save).flat_map(|ready| &ready.guards)
 }
 
 impl Part {

@@ -40,11 +40,11 @@ pub struct LeftOut(u8);
 
 impl LeftOut {
     pub fn of(is_left_out: impl Fn(&str) -> bool) -> Self {
-        Self(log_endings().enumerate().map(|(bit, ending)| u8::from(is_left_out(ending)) << bit).sum())
+        Self(endings().enumerate().map(|(bit, ending)| u8::from(is_left_out(ending)) << bit).sum())
     }
 
-    fn has(self, ending: &str) -> bool {
-        log_endings().position(|it| it == ending).is_some_and(|bit| self.0 >> bit & 1 == 1)
+    pub fn has(self, ending: &str) -> bool {
+        endings().position(|it| it == ending).is_some_and(|bit| self.0 >> bit & 1 == 1)
     }
 }
 

@@ -43,35 +43,39 @@ impl Reading {
         }
     }
 
-    /// For a file that was listed with no log, and may be no database at all.
-    pub async fn require_one_state_if_database(self, user: &User) -> Result<()> {
+    /// As [`Self::require_one_state`], for a file that was listed with no log, and may be no database at all.
+    pub async fn require_one_state_if_database(self, user: &User) -> Result<Vec<&'static str>> {
         if self.database.attributes.kind != Kind::File || !has_whole_pages(self.database.stamp.size) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let path = self.database.path.clone();
         // One that has gone since cannot be asked.
         match on_disk(move || Ok(Format::on_disk(&path).unwrap_or(None))).await? {
             Some(_) => self.require_one_state(user).await,
-            None => Ok(()),
+            None => Ok(Vec::new()),
         }
     }
 
-    /// Call it after the last reading.
-    pub async fn require_one_state(self, user: &User) -> Result<()> {
+    /// Call it after the last reading. Returns the endings of the logs that the state covers, whether it has them or not.
+    pub async fn require_one_state(self, user: &User) -> Result<Vec<&'static str>> {
         let user = user.clone();
-        on_disk(move || self.require_same_bytes(&self.require_as_listed()?, &user)).await
+        on_disk(move || {
+            let format = Format::on_disk(&self.database.path)?.ok_or(Changed)?;
+            self.require_same_bytes(&self.require_as_listed(format)?, &user)?;
+            Ok(format.logs.iter().copied().filter(|it| !self.database.left_out_logs.has(it)).collect())
+        })
+        .await
     }
 
     /// Returns the database as it is now.
-    fn require_as_listed(&self) -> Result<LocalEntry> {
-        self.require_listed_logs()?;
+    fn require_as_listed(&self, format: &Format) -> Result<LocalEntry> {
+        self.require_listed_logs(format)?;
         // The database comes last, since a rollback writes it before its journal goes.
         let now = LocalEntry::at(&self.database.path)?;
         Ok(now.filter(|it| is_unwritten(it, &self.database)).ok_or(Changed)?)
     }
 
-    fn require_listed_logs(&self) -> Result<()> {
-        let format = Format::on_disk(&self.database.path)?.ok_or(Changed)?;
+    fn require_listed_logs(&self, format: &Format) -> Result<()> {
         let mut has_one_moved = false;
         for ending in format.logs {
             let path = self.database.path.with_ending(ending);
@@ -123,6 +127,7 @@ mod tests {
     use std::fs;
 
     use super::*;
+    use crate::database::DUCKDB;
 
     /// Lists a DuckDB database with these logs, of which the first are `read`, and then makes the changes.
     fn is_one_state(logs: &[&str], read: usize, changed: &[&str]) -> bool {
@@ -136,7 +141,7 @@ mod tests {
         let mut read_logs = Vec::from_iter(logs.iter().map(|ending| write(ending, 1)));
         let kept_logs = read_logs.split_off(read);
         changed.iter().for_each(|ending| _ = write(ending, 1012));
-        Reading { database, content: None, read_logs, kept_logs }.require_as_listed().is_ok()
+        Reading { database, content: None, read_logs, kept_logs }.require_as_listed(&DUCKDB).is_ok()
     }
 
     #[test]

@@ -121,7 +121,7 @@ impl Pair<'_> {
                 databases.add(&update.name, &update.source, format, log);
             } else {
                 update.action = Action::Copy(None);
-                update.database = Some(Whole::of(update, Vec::new()));
+                update.database = Some(Whole::of(update, &[]));
                 update.logs.push(Removal { name: log, entry: Entry::Implied, left: None });
             }
         }

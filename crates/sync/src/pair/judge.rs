@@ -15,7 +15,7 @@ use tokio::sync::OnceCell;
 use super::Options;
 use super::record::{Agreed, Record, fetch_of};
 use crate::local::Disks;
-use crate::stored::keeps_long_enough;
+use crate::stored::{keeps_long_enough, known_versions};
 use crate::{Conflict, Entry, Lack, Remote, State, Stored};
 
 /// The permission bits that a running or killed download may have added to a folder.
@@ -274,8 +274,7 @@ impl Judge<'_> {
         };
         let (recorded, mut before) = (last.and_then(|last| last.source.version), None);
         loop {
-            let mut page =
-                self.user.history(&from.key(), before, HISTORY_PAGE, Recency::NEVER_BACKWARD).await?.value;
+            let mut page = known_versions(self.user, &from.key(), before, HISTORY_PAGE).await?;
             page.retain(|it| Some(it.number) > recorded);
             let Some(oldest) = page.last() else { return Ok(None) };
             before = Some(oldest.number);
@@ -325,8 +324,7 @@ impl Judge<'_> {
         let is_open =
             |number: VersionNumber| number.era() > recorded.era() && number.count() > recorded.count();
         while is_open(number) {
-            let page =
-                self.user.history(key, Some(number), HISTORY_PAGE, Recency::NEVER_BACKWARD).await?.value;
+            let page = known_versions(self.user, key, Some(number), HISTORY_PAGE).await?;
             let Some(earlier) = page.iter().find(|it| !is_open(it.number)).or(page.last()) else { break };
             number = earlier.number;
         }

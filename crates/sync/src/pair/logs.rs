@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use keel_client::{Kind, User, printable};
+use keel_proof::Condition;
 
 use super::judge::{Action, Judge};
 use super::plan::{Plan, Removal, Update, Whole};
 use crate::database::{Format, INDEX_ENDING, Reading, named_as_log};
-use crate::{Conflict, Entry, Listing, LocalEntry};
+use crate::{Conflict, Entry, Listing};
 
 /// The logs that only the destination has, by their database's name.
 #[derive(Default)]
@@ -63,7 +64,7 @@ impl OldLogs {
             match judge_logs(&update, logs, judge).await {
                 Ok(logs) => {
                     if !logs.is_empty() {
-                        update.database = Some(Whole::of(&update, Vec::new()));
+                        update.database = Some(Whole::of(&update, &[]));
                     }
                     update.logs = logs;
                     plan.updates.push(update);
@@ -130,14 +131,14 @@ fn tie(updates: &mut [Update], parts: &[String]) {
     let index = format!("{}{INDEX_ENDING}", updates[database].name);
     found.retain(|at| updates[*at].name != index && updates[*at].source.attributes().kind == Kind::File);
     // A download's logs need the database to be as it was listed, so even its new time or mode comes with them.
-    if let (Action::SetAttributes(content), Some(Entry::Local(_))) = (&updates[database].action, &updates[database].old)
+    if let (Action::SetAttributes(content), Some(Entry::Local(_))) =
+        (&updates[database].action, &updates[database].old)
         && found.iter().any(|at| updates[*at].is_copy())
     {
         updates[database].action = Action::Copy(Some(*content));
     }
     let (copies, kept): (Vec<_>, Vec<_>) = found.into_iter().partition(|at| updates[*at].is_copy());
-    let kept_logs = kept.iter().filter(|at| **at != database).filter_map(|at| updates[*at].source.local());
-    let whole = Whole::of(&updates[database], kept_logs.cloned().collect());
+    let whole = Whole::of(&updates[database], &Vec::from_iter(kept.iter().map(|at| &updates[*at])));
     let old_logs = std::mem::take(&mut updates[database].logs);
     updates[database].database = None;
     // The old logs go in the same step as the first copy, if there is one.
@@ -152,9 +153,34 @@ fn tie(updates: &mut [Update], parts: &[String]) {
 }
 
 impl Whole {
-    pub(super) fn of(database: &Update, kept_logs: Vec<LocalEntry>) -> Arc<Self> {
+    /// `kept` are the parts whose bytes are not copied.
+    pub(super) fn of(database: &Update, kept: &[&Update]) -> Arc<Self> {
         let Update { name, source, old, .. } = database;
-        Arc::new(Self { name: name.clone(), source: source.clone(), old: old.clone(), kept_logs })
+        let logs = kept.iter().filter(|part| part.name != *name);
+        let kept_logs = logs.filter_map(|log| log.source.local()).cloned().collect();
+        // One that gets new attributes is saved on a condition of its own, and perhaps first.
+        let condition_of = |part: &Update| match part.old.as_ref().and_then(Entry::stored) {
+            Some(old) if !part.is_change() => Condition::Version(old.number),
+            _ => Condition::Always,
+        };
+        let kept = kept.iter().map(|part| (part.name.clone(), condition_of(part))).collect();
+        Arc::new(Self { name: name.clone(), source: source.clone(), old: old.clone(), kept_logs, kept })
+    }
+
+    /// What must be true in Keel of the parts that these copies leave alone. `endings` are those of its logs.
+    pub(super) fn conditions_besides(
+        &self,
+        copies: &[Update],
+        endings: &[&str],
+    ) -> impl Iterator<Item = (String, Condition)> {
+        let mut conditions = BTreeMap::new();
+        conditions.extend(endings.iter().map(|ending| (format!("{}{ending}", self.name), Condition::Absent)));
+        conditions.extend(self.kept.iter().cloned());
+        for copy in copies {
+            conditions.remove(&copy.name);
+            copy.logs.iter().for_each(|log| _ = conditions.remove(&log.name));
+        }
+        conditions.into_iter().filter(|(_, condition)| *condition != Condition::Always)
     }
 
     /// `None` unless the source is local.

@@ -98,6 +98,8 @@ pub struct Whole {
     pub old: Option<Entry>,
     /// The local logs that are not copied, since the destination has their bytes.
     pub kept_logs: Vec<LocalEntry>,
+    /// Each part whose bytes are not copied, with what must be true of it in Keel.
+    pub kept: Vec<(String, keel_proof::Condition)>,
 }
 
 pub struct Removal {

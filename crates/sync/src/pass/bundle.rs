@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use keel_client::{Bundle, Certified, Class, Error};
+use keel_client::{Bundle, Certified, Class, Error, guards_fit};
 use keel_proof::{Outcome, Refusal};
 use tokio::sync::watch::Sender;
 
@@ -65,8 +65,11 @@ impl<W: Worker> Pass<'_, W> {
             _ = bundle.abandon().await;
         }
         match errors().find_map(refusal_of_a_bundle).filter(|_| !is_cut_off) {
-            Some(Refusal::Overtaken | Refusal::Outdated) if tries_left > 1 => return Tried::Overtaken,
-            Some(Refusal::Overtaken | Refusal::Outdated) => {
+            // The next try finds which change's guard it was.
+            Some(Refusal::Overtaken | Refusal::Outdated | Refusal::Guard) if tries_left > 1 => {
+                return Tried::Overtaken;
+            }
+            Some(Refusal::Overtaken | Refusal::Outdated | Refusal::Guard) => {
                 failure = Some(anyhow::Error::new(Crowded).context(folder.address.to_string()));
             }
             Some(Refusal::TooMuchToPublish) => return Tried::TooLarge,
@@ -104,7 +107,10 @@ impl<W: Worker> Pass<'_, W> {
 
     /// If one ring holds all of a step but the markers of folders above it, takes those out, to follow the step. Its files
     /// make those folders anyway.
-    pub(super) fn take_markers_above<'a>(&self, step: &mut Vec<Pending<'a, W::Task>>) -> Vec<Pending<'a, W::Task>> {
+    pub(super) fn take_markers_above<'a>(
+        &self,
+        step: &mut Vec<Pending<'a, W::Task>>,
+    ) -> Vec<Pending<'a, W::Task>> {
         let ring_of = |to: &Remote| self.user.client().ring_of(&to.key()).ok();
         let all = || step.iter().filter_map(|it| it.job.to.as_ref());
         let files = all().filter(|to| !is_marker(to));
@@ -163,7 +169,16 @@ impl<W: Worker> Pass<'_, W> {
         jobs: &[Pending<'_, W::Task>],
         changes: usize,
     ) -> Result<Certified<Outcome>, Error> {
-        let update = bundle.prepare(changes as u32)?;
+        // Each was checked when its change was staged. As many as fit are checked again as all take effect.
+        let mut guards = Vec::new();
+        for ready in jobs.iter().flat_map(|it| &it.read).flatten().filter(|it| !it.guards.is_empty()) {
+            let more = [&guards[..], &ready.guards].concat();
+            if !guards_fit(&more) {
+                break;
+            }
+            guards = more;
+        }
+        let update = bundle.prepare(changes as u32, guards)?;
         let tasks = Vec::from_iter(jobs.iter().map(|it| &it.job.task));
         self.worker.note_request(&tasks, update.request_key().id).await?;
         let outcome = bundle.publish(&update).await?;
@@ -193,7 +208,7 @@ fn folder_of<T>(jobs: &[Pending<T>]) -> Option<Remote> {
 fn refusal_of_a_bundle(error: &anyhow::Error) -> Option<Refusal> {
     use Refusal::*;
     match keel_cause(error)? {
-        Error::Refused(refusal @ (Overtaken | Outdated | TooMuchToPublish | SpansRings | Quota)) => {
+        Error::Refused(refusal @ (Overtaken | Outdated | Guard | TooMuchToPublish | SpansRings | Quota)) => {
             Some(*refusal)
         }
         _ => None,

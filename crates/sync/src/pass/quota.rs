@@ -21,7 +21,7 @@ impl<W: Worker> Pass<'_, W> {
         let (largest, job) = jobs.clone().max_by_key(|(_, job)| job.size)?;
         let key = job.to.as_ref()?.key();
         let all = jobs.clone().map(|(_, job)| job.size).fold(0, u64::saturating_add);
-        if all <= UNCHECKED_BYTES || !self.user.is_over_quota(&key, all, all).await {
+        if all <= UNCHECKED_BYTES || !self.user.may_be_over_quota(&key, all).await {
             return None;
         }
         let sizes = stream::iter(jobs).map(|(_, job)| self.new_bytes_of(job)).buffer_unordered(STATS_AT_ONCE);

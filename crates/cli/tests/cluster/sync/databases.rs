@@ -316,7 +316,7 @@ fn each_old_log_of_duckdb_goes_with_its_database() {
     assert_eq!(shell.script("ls back; keel ls keel://demo/copied"), "x\nx.wal\ncopied/x\ncopied/x.wal\n");
 }
 
-/// UP5. A transaction that is rolled back leaves the old bytes with a new time.
+/// UP16. A transaction that is rolled back leaves the old bytes with a new time.
 #[test]
 fn a_download_takes_a_databases_new_time_together_with_its_new_log() {
     let cluster = Cluster::start();
@@ -328,21 +328,91 @@ fn a_download_takes_a_databases_new_time_together_with_its_new_log() {
     shell.script("diff -r lab back; [ $(stat -c %Y lab/x.db) = $(stat -c %Y back/x.db) ]");
 }
 
-/// UP6. Its first page, and so its header, is written last.
+/// UP17. Its first page, and so its header, is written last. With `--keep-going` only a database's parts share a request.
 #[test]
-fn a_new_database_is_not_saved_with_the_journal_of_its_first_transaction() {
+fn a_new_database_goes_together_with_the_journal_of_its_first_transaction() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.write("lab/x.db-journal", "would empty it");
-    shell.script("sleep 0.1");
-    (0..2500).for_each(|n| shell.write(&format!("lab/m/{n}"), "x"));
-    shell.write("lab/x.db", [&[0; 16], &noise(1, 2)[16..]].concat());
-    let sync = paused_after_its_plan(&shell, "lab keel://demo/lab");
-    let database = File::options().write(true).open(shell.path("lab/x.db")).unwrap();
-    database.write_all_at(b"SQLite format 3\0", 0).unwrap();
-    drop(database);
-    shell.script("echo kept, as in persist mode > lab/x.db-journal");
-    resume(sync);
-    let is_committed = in_keel(&shell, "lab/x.db") == shell.read("lab/x.db");
-    assert!(!is_committed || in_keel(&shell, "lab/x.db-journal") == shell.read("lab/x.db-journal"));
+    shell.write("lab/x.db", [[0; 512], [1; 512]].concat());
+    for (copy, to) in [("sync", "keel://demo/a"), ("cp -r", "keel://demo/b")] {
+        shell.run(&format!("{copy} --keep-going lab {to}"));
+        let made_by = |name| shell.json(&format!("log {to}/{name}"), "request");
+        assert_eq!(made_by("x.db"), made_by("x.db-journal"), "{copy}");
+    }
+}
+
+/// UP7. A reader's log is empty. The copy takes none, whether it came after the listing or was not asked for.
+#[test]
+fn a_readers_log_spares_no_old_log_at_the_destination() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("lab/x.db", [&b"SQLite format 3\0"[..], &[0; 496]].concat());
+    shell.script("echo old > lab/x.db-wal; keel cp -r lab keel://demo/lab; : > lab/x.db-wal");
+    shell.run("cp lab/x.db keel://demo/lab/x.db");
+    assert_eq!(in_keel(&shell, "lab/x.db-wal"), None);
+}
+
+/// UP8.
+#[test]
+fn a_database_that_is_there_holds_no_absent_file_back_and_gets_no_log() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("lab/x.db", [&b"SQLite format 3\0"[..], &[0; 496]].concat());
+    shell.script("keel cp -r lab keel://demo/lab; echo rows > lab/x.db-wal; touch lab/new1 lab/new2");
+    shell.script("keel cp -r --if-absent lab keel://demo/lab || [ $? = 4 ]");
+    assert_eq!(shell.run("ls keel://demo/lab/"), "lab/new1\nlab/new2\nlab/x.db\n");
+}
+
+/// UP9.
+#[test]
+fn a_database_from_an_earlier_state_keeps_no_later_log() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("lab/x.db", [&b"SQLite format 3\0"[..], &[0; 496]].concat());
+    shell.script(
+        "keel sync lab keel://demo/lab; keel snapshot create demo good
+         truncate -s 1024 lab/x.db; echo rows > lab/x.db-wal; keel sync lab keel://demo/lab",
+    );
+    for source in ["-r keel://demo@good/lab", "keel://demo@good/lab/x.db", "--version 1 keel://demo/lab/x.db"]
+    {
+        let left = shell.script(&format!("rm -rf back; cp -r lab back; keel cp {source} back/ >&2; ls back"));
+        assert_eq!(left, "x.db\n", "{source}");
+    }
+}
+
+/// UP11. One writer has changed the database's file, and the other only its log.
+#[test]
+fn of_two_syncs_that_race_with_different_parts_of_a_database_one_conflicts() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    for (slow, quick) in [("file", "log"), ("log", "file")] {
+        let url = format!("keel://demo/{slow}");
+        let [file, log] = ["file", "log"].map(|writer| format!("{slow}/{writer}"));
+        shell.write(&format!("{file}/x.db"), [&b"SQLite format 3\0"[..], &[0; 496]].concat());
+        shell.script(&format!("keel sync {file} {url}; keel sync {url} {log}; keel sync {log} {url}"));
+        shell.script(&format!("truncate -s 1024 {file}/x.db; echo rows > {log}/x.db-wal"));
+        shell.write(&format!("{slow}/{slow}/large"), noise(slow.len() as u8, 60));
+        shell.script(&format!("echo same > {slow}/{slow}/both; keel cp {slow}/{slow}/both {url}/both"));
+        let first = paused_after_its_plan(&shell, &format!("{slow}/{slow} {url}"));
+        let second = shell.command(&format!("sync {slow}/{quick} {url}")).output().unwrap().status.code();
+        let mut codes = [resume(first), second];
+        codes.sort();
+        assert_eq!(codes, [Some(0), Some(4)], "{slow} first");
+        let has_new_file = in_keel(&shell, &format!("{slow}/x.db")).unwrap().len() == 1024;
+        assert_ne!(has_new_file, in_keel(&shell, &format!("{slow}/x.db-wal")).is_some());
+    }
+}
+
+/// UP10a.
+#[test]
+fn a_restore_of_deleted_files_brings_back_no_log_of_an_older_database() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("lab/x.db", [&b"SQLite format 3\0"[..], &[0; 496]].concat());
+    let restored = "keel restore -r --yes keel://demo/lab >&2; keel ls keel://demo/lab/";
+    shell.script("echo rows > lab/x.db-wal; keel sync lab keel://demo/lab; keel rm -r --yes keel://demo/lab");
+    assert_eq!(shell.script(restored), "lab/x.db\nlab/x.db-wal\n");
+    shell.script("rm lab/x.db-wal; truncate -s 1024 lab/x.db; keel cp -r --yes lab keel://demo/lab");
+    assert_eq!(shell.script(restored), "lab/x.db\n");
 }

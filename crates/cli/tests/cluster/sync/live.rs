@@ -118,7 +118,7 @@ fn nor_does_it_when_a_watch_starts_with_a_backlog() {
     assert_eq!([made_by("status"), made_by("link")], [made_by("a/out"), made_by("a/out")]);
 }
 
-/// UP1. The outputs are old, so the round holds none of them in memory.
+/// UP12. The outputs are old, so the round holds none of them in memory.
 #[test]
 fn a_file_that_gets_a_new_mode_time_or_link_during_a_round_goes_with_its_marker() {
     let cluster = Cluster::start();
@@ -134,7 +134,7 @@ fn a_file_that_gets_a_new_mode_time_or_link_during_a_round_goes_with_its_marker(
     assert_eq!(["1", "2", "3"].map(first), ["done"; 3].map(first));
 }
 
-/// UP2.
+/// UP13.
 #[test]
 fn a_database_whose_reader_ends_during_a_pass_goes_with_its_marker() {
     let cluster = Cluster::start();

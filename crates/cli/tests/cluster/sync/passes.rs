@@ -90,7 +90,8 @@ fn a_pass_within_one_ring_is_one_step_though_its_folder_spans_rings() {
     for (top, folder) in [("", "a"), ("d/", "m"), ("d/", "a")] {
         for (nth, copy) in ["sync", "cp -r"].into_iter().enumerate() {
             let last = if folder == "m" { "z" } else { "b" };
-            let names = [format!("{folder}/out{nth}"), format!("{last}{nth}/done"), format!("{last}{nth}.log")];
+            let names =
+                [format!("{folder}/out{nth}"), format!("{last}{nth}/done"), format!("{last}{nth}.log")];
             shell.script("rm -rf job");
             names.iter().for_each(|name| shell.write(&format!("job/{name}"), "x"));
             let said = shell.script(&format!("keel {copy} job/ keel://demo/{top} 2>&1"));
@@ -126,7 +127,7 @@ fn a_pass_that_is_over_the_quota_is_refused_before_it_is_sent() {
     shell.run("cp job/11 keel://demo/one");
 }
 
-/// UP3. A folder takes 4 kB on most disks, and has no bytes in Keel.
+/// UP14. A folder takes 4 kB on most disks, and has no bytes in Keel.
 #[test]
 fn a_folder_counts_for_no_bytes_of_a_quota() {
     let cluster = Cluster::start();
@@ -137,7 +138,7 @@ fn a_folder_counts_for_no_bytes_of_a_quota() {
     shell.run("cp -r job keel://demo/d");
 }
 
-/// UP4. What it had uploaded would use up the room for the next copy's bytes (rule X4).
+/// UP15. What it had uploaded would use up the room for the next copy's bytes (rule X4).
 #[test]
 fn a_copy_of_new_names_into_a_folder_that_exists_is_refused_before_it_is_sent() {
     let cluster = Cluster::start();
@@ -149,4 +150,20 @@ fn a_copy_of_new_names_into_a_folder_that_exists_is_refused_before_it_is_sent() 
     shell.run("cp -r old keel://demo/d");
     shell.fails("cp -r large keel://demo/d", 6, "quota");
     shell.run("cp -r fits keel://demo/d");
+}
+
+/// PR3. She is shown no old version, so each file that she loses is kept on her disk.
+#[test]
+fn a_links_holder_syncs_again_after_a_change_and_a_delete() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir up; for name in a b c d; do echo old $name > up/$name; done; keel sync up keel://demo/d
+         keel link open $(keel link create keel://demo/d/) reader
+         KEEL_HOME=$PWD/reader keel sync keel://demo/d down
+         echo new > up/a; rm up/b; touch up/e; keel sync --delete up keel://demo/d
+         KEEL_HOME=$PWD/reader keel sync --delete keel://demo/d down
+         diff -r -x '.keel-kept-*' up down
+         grep -rq 'old a' down/.keel-kept-*; grep -rq 'old b' down/.keel-kept-*",
+    );
 }

@@ -18,7 +18,8 @@ use keel_proof::grant::room_of;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::provided::Guard;
 use keel_proof::{
-    Blob, Condition, Invalid, Key, Ledger, Metadata, Op, ProjectId, Receipt, Refusal, RequestKey, Time,
+    Blob, Condition, Invalid, Key, Ledger, Listed, Metadata, Op, ProjectId, Receipt, Refusal, RequestKey,
+    Time,
 };
 use keel_wire::reply::Declined;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -30,7 +31,9 @@ use crate::core::{Direction, Done, Flight, Operation, Stored, Transfer};
 use crate::driver::Unspread;
 use crate::handle::UPDATE_PATIENCE;
 use crate::private::encoder::{Builder, Encoder, Outgoing, Roots};
-use crate::{Error, FailureReport, Md5, PrivacyError, Recency, ServerError, SignedUpdate, User, WHOLE};
+use crate::{
+    Error, FailureReport, Lister, Md5, PrivacyError, Recency, ServerError, SignedUpdate, User, WHOLE,
+};
 
 /// The rate allowed for when waiting for receipts. A member that fell behind may still have to fetch the whole
 /// content.
@@ -367,15 +370,37 @@ impl User {
         Ok(Staged { start: start.map(Box::new), ..staged })
     }
 
+    /// Whether the quota seems to have no room for so many new bytes.
+    pub async fn may_be_over_quota(&self, key: &Key, bytes: u64) -> bool {
+        bytes > largest_save(self.ledger_if_prompt(key, Recency::NEVER_BACKWARD).await, true)
+    }
+
     /// Whether the quota is sure to refuse files of `all` these bytes together, of which the `new` replace nothing.
     pub async fn is_over_quota(&self, key: &Key, new: u64, all: u64) -> bool {
-        let is_over = |ledger: Option<Ledger>| {
-            // What a killed command has staged would make way.
-            let keeps_all = ledger.is_some_and(|ledger| !ledger.is_publishing);
-            all > largest_save(ledger, false) || new > largest_save(ledger, keeps_all)
-        };
-        is_over(self.ledger_if_prompt(key, Recency::NEVER_BACKWARD).await)
-            && is_over(self.ledger_if_prompt(key, Recency::Fresh).await)
+        let Some(ledger) = self.ledger_if_prompt(key, Recency::Fresh).await else { return false };
+        if all > largest_save(Some(ledger), false) {
+            return true;
+        }
+        let lacking = new.saturating_sub(largest_save(Some(ledger), true));
+        if lacking == 0 || !ledger.is_publishing {
+            return lacking > 0;
+        }
+        // What a killed command has staged would make way. It is among the live bytes, and no listing shows it.
+        let Some(needed) = ledger.live_bytes.checked_sub(lacking) else { return true };
+        Box::pin(self.lists_more_than(key.project, needed)).await.unwrap_or(false)
+    }
+
+    async fn lists_more_than(&self, project: ProjectId, bytes: u64) -> Result<bool, Error> {
+        let mut lister = Lister::new(self, Key::new(project, ""), "", Recency::NEVER_BACKWARD);
+        let mut sum = 0_u64;
+        while sum <= bytes
+            && let Some(page) = lister.next().await?
+        {
+            let sizes =
+                page.iter().map(|it| if let Listed::File { version, .. } = it { version.size() } else { 0 });
+            sum = sizes.fold(sum, u64::saturating_add);
+        }
+        Ok(sum > bytes)
     }
 
     async fn ledger_if_prompt(&self, key: &Key, recency: Recency) -> Option<Ledger> {

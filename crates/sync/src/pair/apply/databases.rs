@@ -27,7 +27,7 @@ impl Applier<'_> {
             let Some(database) = update.database.take() else { continue };
             let logs = std::mem::take(&mut update.logs);
             match self.require_one_state(database.reading()).await {
-                Ok(()) => old_logs.extend(logs),
+                Ok(_) => old_logs.extend(logs),
                 Err(error) => report.errors.push(error.context(printable(&database.name))),
             }
         }
@@ -52,14 +52,21 @@ impl Applier<'_> {
             }
             parts.push(ready);
         }
-        self.require_one_state(reading).await?;
+        let endings = self.require_one_state(reading).await?;
+        if !self.pair.may_only_add {
+            let others = database.conditions_besides(copies, &endings);
+            parts[0].guard(
+                self.user(),
+                others.map(|(name, condition)| (top.join(&name).address.path, condition)),
+            );
+        }
         Ok(parts)
     }
 
-    async fn require_one_state(&self, reading: Option<Reading>) -> Result<()> {
+    async fn require_one_state(&self, reading: Option<Reading>) -> Result<Vec<&'static str>> {
         match reading {
             Some(reading) => reading.require_one_state(self.user()).await,
-            None => Ok(()),
+            None => Ok(Vec::new()),
         }
     }
 

@@ -67,7 +67,9 @@ impl Worker for Applier<'_> {
         }
         let to = top.join(&parts[0].name);
         let read = Box::pin(self.ready(&parts[0], &to)).await;
-        Ok(vec![read.with_context(|| to.address.to_string())?])
+        let ready = read.with_context(|| to.address.to_string())?;
+        // Whoever may only add leaves her old logs there, empty.
+        Ok(vec![if self.pair.may_only_add { ready } else { ready.guarded_against_logs(self.user()) }])
     }
 
     async fn work(&self, parts: &Vec<Update>, read: &[Ready], turn: &Turn) -> Result<Changes<Note>> {
@@ -350,7 +352,8 @@ impl Applier<'_> {
         let ready = Ready::of(self.user(), &source, to, &Metadata::new(), spared).await;
         match &source {
             Source::Growing(listed) if self.may_be_only_touched(&ready) => {
-                let source = Source::Growing(self.pair.edits.unwritten(&update.name, listed).await?);
+                let Some(file) = self.pair.edits.unwritten(&update.name, listed).await? else { return ready };
+                let source = Source::Growing(file);
                 Box::pin(Ready::of(self.user(), &source, to, &Metadata::new(), spared)).await
             }
             _ => ready,

@@ -7,7 +7,6 @@ use anyhow::Result;
 use tokio::sync::watch::Sender;
 
 use super::schedule::{Edit, Schedule};
-use crate::growing::Changed;
 use crate::{LocalEntry, Outdated, on_disk};
 
 /// How a round's jobs ask what has happened to a name since the round began.
@@ -22,9 +21,9 @@ impl Edits {
         }
     }
 
-    /// For a file whose stamp has moved since it was `listed`: the file with its bytes, if those have not been written. If they
-    /// have, the error is [`Changed`]. If they cannot be held in memory, as a database's, the round must be repeated.
-    pub async fn unwritten(&self, name: &str, listed: &LocalEntry) -> Result<LocalEntry> {
+    /// For a file whose stamp has moved since it was `listed`: the file with its bytes, unless those may have been
+    /// written. If they cannot be held in memory, as a database's, the round must be repeated.
+    pub async fn unwritten(&self, name: &str, listed: &LocalEntry) -> Result<Option<LocalEntry>> {
         let file = listed.clone();
         let now = on_disk(move || Ok(file.with_its_bytes())).await?;
         // ⚠ The notices are read after the bytes.
@@ -32,11 +31,11 @@ impl Edits {
         let is_same_file =
             |now: &LocalEntry| now.stamp.inode == listed.stamp.inode && now.size() == listed.size();
         match (edit, now) {
-            (Edit::Attributes, Some(now)) if is_same_file(&now) => Ok(now),
+            (Edit::Attributes, Some(now)) if is_same_file(&now) => Ok(Some(now)),
             (Edit::Attributes, None) => Err(Outdated.into()),
             // No notice tells of a new hard link, or of what another machine does.
-            (Edit::None, Some(now)) if now.stamp.is_renamed_from(listed.stamp) => Ok(now),
-            _ => Err(Changed.into()),
+            (Edit::None, Some(now)) if now.stamp.is_renamed_from(listed.stamp) => Ok(Some(now)),
+            _ => Ok(None),
         }
     }
 

@@ -222,7 +222,7 @@ impl Schedule {
         });
         !self.taken.contains_key(name.trim_end_matches('/'))
             && (has_changed && !name.is_empty() && !name.ends_with('/')
-                || folders_above(name).chain([name]).any(is_new))
+                || folders_above(name).chain([name]).filter(|it| it.ends_with('/')).any(is_new))
     }
 
     /// Whether a name that the present round has taken has been written anew and closed since. One that it took while that
@@ -414,7 +414,7 @@ mod tests {
         assert_eq!(taken(&events), [(1, "done".into()), (5, "log".into())]);
     }
 
-    /// UP1.
+    /// UP12.
     #[test]
     fn a_file_that_is_only_touched_while_a_round_lists_it_stays_in_the_round() {
         let now = Instant::now();

@@ -190,7 +190,15 @@ async fn copy(
     }
     let progress = Progress::of(transfers.iter().map(Transfer::size));
     let on_steps = &teller_of_steps(user_ctx);
-    let copier = Copier { user, labels: &labels, links: &links, on_job: &|| progress.count_one(), on_steps };
+    let is_left_out = &|path: &str| !args.recursive || excluded.names.iter().any(|name| path.ends_with(name));
+    let copier = Copier {
+        user,
+        labels: &labels,
+        links: &links,
+        is_left_out,
+        on_job: &|| progress.count_one(),
+        on_steps,
+    };
     let take = |done: Result<Done>| {
         if let Ok(Done::Saved(to, _)) = &done {
             tries.saved.extend(stamps.remove_entry(&to.path));
