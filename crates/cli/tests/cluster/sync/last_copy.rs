@@ -41,7 +41,7 @@ fn stop_the_survivor(cluster: &mut Installation) {
     };
     cluster.await_all_well();
     let reached = ["b-1", "c-1", "d-1"].map(|server| height(cluster, server));
-    eventually("the survivor has it all", || {
+    eventually(&format!("the survivor is past {reached:?}"), || {
         let has = height(cluster, "a-1");
         reached
             .iter()

@@ -1,7 +1,10 @@
 //! Every command compares two files alike, and none adds a permission as a side effect.
 
+use keel::plan::{Consent, Existing, Source};
+
 use super::CHANGED;
 use crate::harness::Cluster;
+use crate::library::open;
 use crate::projects::Shell;
 
 /// Keel has these files as a pipe saves them, with no permissions and no time.
@@ -97,15 +100,20 @@ fn a_move_of_a_folder_takes_its_own_copies_for_no_conflict() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
-        "keel project create far; keel project set far --quota 100kB
+        "keel project create far
          mkdir -p d/own; chmod 700 d/own; echo 1 > d/own/a; seq 99999 > d/own/b; keel cp -r d keel://demo/d
          keel cp keel://demo/d/own/a keel://far/other/own/a",
     );
     shell.fails("mv -r --if-absent keel://demo/d keel://far/other", 4, "nothing was moved");
-    // The quota stops the move, and the restore gives a file both names, as a kill can.
+    // A quota that comes after the plan stops the move, and the restore gives a file both names, as a kill can.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (demo, far) = (open(&shell, "demo").await, open(&shell, "far").await);
+        let plan = demo.plan_move(Source::Folder("d"), &far, "cut", Existing::Refuse).await.unwrap();
+        shell.run("project set far --quota 100kB");
+        plan.run(Consent::Withheld, || {}).await.unwrap().into_result().unwrap_err();
+    });
     shell.script(
-        "if keel mv -r --if-absent keel://demo/d keel://far/cut; then false; fi
-         keel cat keel://far/cut/own/a; keel restore keel://demo/d/own/a; keel project set far --quota unlimited
+        "keel cat keel://far/cut/own/a; keel restore keel://demo/d/own/a; keel project set far --quota unlimited
          keel cp -r keel://demo/d left; test $(stat -c %a left/own) = 700",
     );
     shell.script(
