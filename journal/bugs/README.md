@@ -36,6 +36,8 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [BG6](BG6.md): a member that restarts after a split does not count for minutes
 - [CI1a](CI1a.md): while a bucket is being created, its owner gets `AccessDenied`
 - [CI5](CI5.md): on a starved machine, a test of removed servers gave up in its set-up
+- [CI6](CI6.md): a mount's `fsync` of a folder misses a recovery's loss if the servers are slow
+- [CI7](CI7.md): on a starved machine, a test waited in vain for its survivor
 - [CK1](CK1.md): beside a lying leader, `upgrade finish` fails after 90 s on an announcement
 - [CK2](CK2.md): after full disks and beside a liar, four rings save nothing for at least 5.5 s
 - [CL12c](CL12c.md): a confirmation by an owner who missed the lost entries forks the keyring
