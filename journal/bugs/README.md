@@ -18,6 +18,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 | PU, LS, RC, SC | other systems' reports, the study of losses, a checked record, and large states |
 | DV, GU, CU, SE, LR | devices and grants, guards, catching up, secondaries, and the rate |
 | LG, GV, LH, OU, MO, CK | later tries at leases, guests, links and copying one moment, and later storms |
+| VC, VF, VP, VR | tries at the fixes of those finds: the core, files, copies and rights |
 | WN, JA | the manual's warnings, and what this journal admitted |
 | AG, CN, AD, RG | in 0.3.0: the core, the clients and connectors, the operator's tools, and rights |
 | US, PR, XT, DS | in 0.3.0: a lab's daily work, other stores' public reports, outside formats, and the design |
@@ -123,6 +124,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [TR9a](TR9a.md): an update that is held up applies after its project is restored under another name
 - [UC3a](UC3a.md): `rm -r` of files with long paths uses up the one small disk that is nearly full
 - [UC4](UC4.md): `sync --delete` deletes nothing on full disks
+- [UP11a](UP11a.md): racing syncs can still mix a database and a log, where no guard reaches
 - [UP15a](UP15a.md): a sync of rewritten files that is refused for quota makes the next upload wait, and exit with 5
 - [UR5a](UR5a.md): removals by a site key that a restore has lost wait for her next invitation
 - [UR7](UR7.md): a link outlives a folder whose last file is deleted

@@ -1,6 +1,6 @@
 # UP11: two racing syncs left one writer's database beside the other's log
 
-**State:** fixed
+**State:** fixed in part. What is left is [UP11a](UP11a.md).
 
 **Found by:** a model, trying the fixes since 0.3.0.
 
