@@ -1205,6 +1205,14 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [US5](US5.md): when a watch started, a status file could arrive before the output that it named
 - [US6](US6.md): a watch saved a SQLite database beside its old log
 - [US7](US7.md): a disk that was full for a few seconds ended a watch
+- [VF1](VF1.md): restoring a database deleted the log of that very time
+- [VF2](VF2.md): `restore -r` put an old log beside a live database
+- [VF3](VF3.md): under a limit on versions, a move tore at the quota beside a file that had grown
+- [VF4](VF4.md): a move to where its user may not write ended the folder's links and shares
+- [VF5](VF5.md): an old version of a deleted database came back beside its later log
+- [VF6](VF6.md): in an outage, `keel mv -r` went on for 30 s after a signal
+- [VF7](VF7.md): a database with a path of over 1,016 bytes could not be restored
+- [VP1](VP1.md): `restore -r` left out the log of a database that had just been restored
 - [WB1](WB1.md): after one unrelated upload, the web site replaced a colleague's newer save
 - [WB2](WB2.md): the web site could not show a snapshot without a quorum
 - [WB3](WB3.md): Delete on a stale page deleted a file of another project of that name

@@ -12,7 +12,7 @@ A restore knew nothing of databases. It left the files that were not there at th
 
 ## Fix
 
-A folder's restore deletes a later log of each database that was there at that time. The restore of a live database's old version deletes its logs. The file's first bytes tell a database, by the function that `sync` uses.
+A folder's restore deletes a later log of each database that was there at that time. For one file, see [VF1](VF1.md). The file's first bytes tell a database, by the function that `sync` uses.
 
 ## Cost
 

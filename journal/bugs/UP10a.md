@@ -14,7 +14,7 @@ To the restore it was a deleted file like any other.
 
 ## Fix
 
-A log stays deleted if its database was saved with that delete, or since.
+A log stays deleted if its database was saved with that delete, or since, with other bytes ([VP1](VP1.md)).
 
 ## Cost
 

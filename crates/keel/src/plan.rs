@@ -13,6 +13,7 @@
 //! # Ok(()) }
 //! ```
 
+mod logs;
 mod moving;
 mod needs;
 mod noted;

@@ -2,10 +2,14 @@
 
 use std::io;
 use std::pin::pin;
+use std::time::Duration;
 
 use futures_util::future::select_all;
 use rustix::process::Signal;
 use tokio::signal::unix::{Signal as Listener, SignalKind, signal};
+
+/// An outage must not hold up a program that has been told to stop.
+const WINDING_UP: Duration = Duration::from_secs(5);
 
 pub struct Stop(Vec<(Signal, Listener)>);
 
@@ -32,8 +36,8 @@ impl Stop {
     }
 }
 
-/// Runs `work`. A signal that would end the program first calls `wind_up`, and takes effect when `work` has ended, or
-/// at the next signal.
+/// Runs `work`. A signal that would end the program first calls `wind_up`, and takes effect when `work` has ended, at
+/// the next signal, or after [`WINDING_UP`].
 pub async fn winding_up<T>(work: impl Future<Output = T>, wind_up: impl FnOnce()) -> io::Result<T> {
     let mut stop =
         Stop::of([Signal::INT, Signal::TERM, Signal::HUP].into_iter().filter(|it| !is_ignored(*it)))?;
@@ -50,6 +54,7 @@ pub async fn winding_up<T>(work: impl Future<Output = T>, wind_up: impl FnOnce()
     tokio::select! {
         _ = work => {}
         _ = stop.signalled() => {}
+        () = tokio::time::sleep(WINDING_UP) => {}
     }
     die_of(received)
 }

@@ -617,8 +617,8 @@ fn no_part_of_a_folder_moves_from_beside_a_lock() {
 fn a_move_that_a_signal_ends_frees_its_folder() {
     run(r#"
         mkdir d; touch d/{z,{1..8000}}; keel cp -r d keel://demo/d; keel project create other; keel mount -b keel://demo m
-        keel mv -r keel://demo/d keel://other/d & move=$!
-        soon keel stat keel://other/d/1; kill $move; wait $move || code=$?; test $code = 143
+        env --default-signal=INT keel mv -r keel://demo/d keel://other/d & move=$!
+        soon keel stat keel://other/d/1; kill -INT $move; wait $move || code=$?; test $code = 130
         keel stat keel://demo/d/z; flock -n m/d/z true; keel unmount m"#);
 }
 

@@ -220,3 +220,32 @@ fn a_restored_database_loses_its_later_logs() {
         keel restore --version 1 keel://demo/d/a; keel restore --version 1 keel://demo/d/c; test "$(names)" = 'a b c c-wal'"#,
     );
 }
+
+#[test]
+fn a_restored_database_gets_the_logs_of_its_own_time() {
+    let cluster = Cluster::start();
+    Shell::new(&cluster).script(
+        r#"mkdir d; save() { printf "SQLite format 3\0 $1" > d/a; echo $2 > d/a-wal; keel sync d keel://demo/d; }
+        has() { test $(keel cat keel://demo/d/a-wal) = $1; }
+        save old first; sleep 1.1; then=$(date -u +%FT%TZ); sleep 1.1; save newer second
+        keel restore --at $then keel://demo/d/a-wal; keel restore --at $then keel://demo/d/a; has first
+        keel rm keel://demo/d/a; keel restore --version 2 keel://demo/d/a; has second
+        keel rm -r keel://demo/d; keel restore keel://demo/d/a; has second
+        keel rm keel://demo/d/a-wal; keel rm keel://demo/d/a; keel restore keel://demo/d/a
+        keel restore -r keel://demo/d; has second
+        long=keel://demo/$(printf '%0200d/' 1 2 3 4 5)$(printf %016d 6)
+        keel cp d/a $long; echo other | keel cp - $long; keel restore --version 1 $long"#,
+    );
+}
+
+#[test]
+fn a_plan_does_not_count_on_freeing_the_start_that_a_grown_file_shares() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (0..300).for_each(|number| shell.write(&format!("d/{number}"), "x"));
+    shell.script(&format!(
+        "{LEAVE}; keel project set demo --yes --keep-versions 1; head -c 6000000 /dev/urandom > d/log
+         keel sync d keel://demo/x; echo more >> d/log; keel sync d keel://demo/x; leave demo 3000000"
+    ));
+    shell.fails("mv -r keel://demo/x keel://demo/y", 6, "so nothing was changed");
+}

@@ -12,6 +12,19 @@ fn save(shell: &Shell, paths: &str) {
     shell.script(&format!("for path in {paths}; do echo $path | keel cp - keel://demo/$path; done"));
 }
 
+#[test]
+fn no_link_ends_for_a_move_to_where_its_owner_may_not_write() {
+    let cluster = Cluster::start();
+    let (owner, other) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    owner.run(&format!("share demo {} --right own --yes", other.profile.key().public()));
+    owner.run("project create archive");
+    owner.run(&format!("share archive {}", other.profile.key().public()));
+    save(&owner, "paper/a");
+    owner.run("link create keel://demo/paper/");
+    other.fails("mv -r --yes keel://demo/paper keel://archive/paper", 6, "nothing was moved");
+    assert_ne!(owner.run("link ls demo"), "");
+}
+
 /// PR1.
 #[test]
 fn a_right_to_read_ends_before_its_name_is_given_up() {

@@ -19,6 +19,7 @@ use crate::entry::{first_in, folder_prefix};
 use crate::error::About;
 use crate::likeness::widens;
 use crate::live::Live;
+use crate::project::exact::Exact;
 use crate::{Error, ErrorKind, Project, Result, Saved, Shown};
 
 /// How many destinations are looked up together.
@@ -141,6 +142,19 @@ impl Moving {
         self.requests.len() + self.copies.len() <= 1
     }
 
+    /// A right that has ended does not come back. A folder's locks are found by its lease.
+    async fn require_not_bound_to_fail(&self) -> Result<()> {
+        let Some(first) = self.items().next() else { return Ok(()) };
+        if !Exact::new(self.ends.destination.clone()).may_write(&first.to).await? {
+            let what = format!("nothing was moved to {}", self.ends.destination.address(&self.ends.to));
+            return Err(Cause::Refused(keel_proof::Refusal::Denied)).about(what);
+        }
+        if self.ends.folder.is_none() {
+            self.ends.require_unlocked(&first.file).await?;
+        }
+        if self.is_one_step() { self.require_quota().await } else { Ok(()) }
+    }
+
     async fn require_quota(&self) -> Result<()> {
         let mut writes = Vec::from_iter(self.items().map(Item::as_save));
         if self.ends.is_one_project() {
@@ -224,12 +238,8 @@ impl Moving {
         count_one: &impl Fn(),
     ) -> Result<Report> {
         let is_one_step = self.is_one_step();
-        // No right ends for a move that is bound to fail.
-        if is_one_step && rights.ends_any() {
-            self.require_quota().await?;
-            if let (None, Some(item)) = (&self.ends.folder, self.items().next()) {
-                self.ends.require_unlocked(&item.file).await?;
-            }
+        if rights.ends_any() {
+            self.require_not_bound_to_fail().await?;
         }
         let mut lease = None;
         let ends = &mut self.ends;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keel_client::{Change, Earlier, Error as Cause, Pick, Recency, is_named_like_a_lease};
 use keel_proof::{Condition, Key, Listed, Time, Version, VersionNumber};
 
+use super::logs::{self, ChangedLog};
 use super::needs::{Intent, Need};
 use super::noted;
 use super::report::{Action, Report, Step};
@@ -12,7 +13,7 @@ use super::room::{self, Charge, Write};
 use crate::entry::folder_prefix;
 use crate::error::About;
 use crate::live::Live;
-use crate::raw::{HEADER_BYTES, database_of, first_in, logs_by_header};
+use crate::raw::{database_of, first_in};
 use crate::{Error, Project, Result, Saved, Scan};
 
 /// What [`Project::plan_restore`] brings back.
@@ -79,13 +80,7 @@ impl Restoring {
         match restore {
             Restore::DeletedInFolder => plan.add_deleted(project).await?,
             Restore::FolderAt(moment, newer) => plan.add_changed(project, moment, newer).await?,
-            _ => {
-                let item = plan_file(project, path, restore).await?;
-                if !item.is_deleted && item.latest != item.old.version.number {
-                    plan.deletes = live_logs(project, &item.old).await?;
-                }
-                plan.items.push(item);
-            }
+            _ => plan.add_file(project, path).await?,
         }
         let paths = Vec::from_iter(plan.items.iter().map(|item| &*item.old.path));
         let mut clashes = BTreeMap::new();
@@ -104,6 +99,27 @@ impl Restoring {
         Ok(plan)
     }
 
+    async fn add_file(&mut self, project: &Project, path: &str) -> Result<()> {
+        let item = plan_file(project, path, self.restore).await?;
+        let moment = match self.restore {
+            Restore::FileAt(moment) => moment,
+            Restore::DeletedFile => logs::just_before(item.replaced.time),
+            _ => item.old.version.time,
+        };
+        let mut changed = Vec::new();
+        if item.latest != item.old.version.number || self.restore.moment().is_some() {
+            changed = Box::pin(logs::changed_since(project, &item.old, moment)).await?;
+        }
+        self.items.push(item);
+        for ChangedLog { path, latest, then } in changed {
+            match then {
+                Some(then) => self.items.extend(Item::of(project, path, then, &latest)),
+                None => self.deletes.push((path, latest.number)),
+            }
+        }
+        Ok(())
+    }
+
     async fn add_deleted(&mut self, project: &Project) -> Result<()> {
         let mut pages = project.scan(&self.top, Scan::BelowWithDeleted);
         let mut lives = BTreeMap::new();
@@ -113,7 +129,7 @@ impl Restoring {
             for file in project.keel.user.deleted_among(project.id(), without_leases(items)).await? {
                 if let Some(item) =
                     file.last_kept.and_then(|kept| Item::of(project, file.path, kept, &file.delete))
-                    && !Box::pin(is_spent_log(project, &item.old.path, file.delete.time)).await?
+                    && !Box::pin(logs::is_spent(project, &item.old.path, file.delete.time)).await?
                 {
                     lives.insert(item.old.path.clone(), (item.old.version.time, file.delete.time));
                     self.items.push(item);
@@ -146,7 +162,7 @@ impl Restoring {
             }
         }
         for (log, latest) in newer_logs {
-            if had_its_database(project, &log, moment).await? {
+            if logs::had_its_database(project, &log, moment).await? {
                 self.deletes.push((log, latest));
             } else {
                 self.newer += 1;
@@ -300,55 +316,6 @@ impl Item {
         let outcome = user.restore_staged(&key, version, self.latest, staged).await;
         outcome.map_err(Error::from).and_then(Saved::of).map(Some).about(project.address(path))
     }
-}
-
-/// Whether this is the name of a log of a database that was there at that moment. A later log would be replayed on it.
-async fn had_its_database(project: &Project, log: &str, moment: Time) -> Result<bool> {
-    let Some(path) = database_of(log).filter(|path| !path.is_empty() && !path.ends_with('/')) else {
-        return Ok(false);
-    };
-    let Some(latest) = project.look_up(path, None).await?.value else { return Ok(false) };
-    let earlier = project.keel.user.file_at(&project.key(path)?, &latest, moment).await?;
-    let Earlier::Live(version) = earlier else { return Ok(false) };
-    let Some(database) = Live::of(path.into(), *version) else { return Ok(false) };
-    Ok(logs_of(project, &database).await?.iter().any(|it| it == log))
-}
-
-/// Whether this is a log that was `deleted` no later than its database was last saved, and so belongs to an older state.
-async fn is_spent_log(project: &Project, log: &str, deleted: Time) -> Result<bool> {
-    let Some(path) = database_of(log).filter(|path| !path.is_empty() && !path.ends_with('/')) else {
-        return Ok(false);
-    };
-    let last_saved = match project.look_up(path, None).await?.value {
-        Some(delete) if delete.content.is_none() => {
-            project.keel.user.last_kept(&project.key(path)?, &delete).await?
-        }
-        latest => latest,
-    };
-    let database = last_saved.filter(|it| deleted <= it.time).and_then(|it| Live::of(path.into(), it));
-    let Some(database) = database else { return Ok(false) };
-    Ok(logs_of(project, &database).await?.iter().any(|it| it == log))
-}
-
-/// The logs that lie beside this file now, each with its latest version. They belong to its latest version.
-async fn live_logs(project: &Project, file: &Live) -> Result<Vec<(String, VersionNumber)>> {
-    let mut live = Vec::new();
-    for log in logs_of(project, file).await? {
-        if let Some(latest) = project.as_stored(&log, Pick::Latest).await?.filter(|it| it.content.is_some()) {
-            live.push((log, latest.number));
-        }
-    }
-    Ok(live)
-}
-
-/// The names that this file's logs would have. There are none unless it is a database.
-async fn logs_of(project: &Project, file: &Live) -> Result<Vec<String>> {
-    if file.content.size < HEADER_BYTES {
-        return Ok(Vec::new());
-    }
-    let header = project.keel.user.fetch(&project.key(&file.path)?, file.content, 0..HEADER_BYTES).await;
-    let endings = logs_by_header(&header.about(project.address(&file.path))?);
-    Ok(Vec::from_iter(endings.iter().map(|ending| format!("{}{ending}", file.path))))
 }
 
 async fn plan_file(project: &Project, path: &str, restore: Restore) -> Result<Item> {

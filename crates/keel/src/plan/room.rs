@@ -22,7 +22,7 @@ pub(super) struct Write<'a> {
 /// What a version that is stored counts for, by rule W19.
 #[derive(Clone, Copy)]
 pub(super) struct Charge {
-    time: Time,
+    pub time: Time,
     bytes: u64,
     records_if_latest: u64,
     records_if_old: u64,
@@ -120,5 +120,7 @@ fn growth(project: ProjectId, ledger: &Ledger, writes: &[Write<'_>], freed: &[Ch
     }
     freed.iter().for_each(|version| after.records.uncount(version.records_if_old));
     let freed_bytes = freed.iter().fold(0, |sum: u64, version| sum.saturating_add(version.bytes));
+    // The start that a version shares with its next stays, and only the ring knows which versions have one.
+    let freed_bytes = freed_bytes.saturating_sub(ledger.shared_bytes);
     after.bytes().saturating_sub(ledger.bytes()).saturating_sub(freed_bytes)
 }
