@@ -1213,6 +1213,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [VF6](VF6.md): in an outage, `keel mv -r` went on for 30 s after a signal
 - [VF7](VF7.md): a database with a path of over 1,016 bytes could not be restored
 - [VP1](VP1.md): `restore -r` left out the log of a database that had just been restored
+- [VP4](VP4.md): `restore -r` brought back the later log that an earlier restore had deleted
 - [WB1](WB1.md): after one unrelated upload, the web site replaced a colleague's newer save
 - [WB2](WB2.md): the web site could not show a snapshot without a quorum
 - [WB3](WB3.md): Delete on a stale page deleted a file of another project of that name

@@ -249,3 +249,14 @@ fn a_plan_does_not_count_on_freeing_the_start_that_a_grown_file_shares() {
     ));
     shell.fails("mv -r keel://demo/x keel://demo/y", 6, "so nothing was changed");
 }
+
+#[test]
+fn a_deleted_log_comes_back_after_a_checkpoint_and_not_after_its_databases_restore() {
+    let cluster = Cluster::start();
+    Shell::new(&cluster).script(
+        r#"put() { printf "SQLite format 3\0 $2" | keel cp - keel://demo/d/$1; }; names() { keel ls keel://demo/d/ | xargs; }
+        put a old; put a new; put a-wal log; put b old; put b-wal log; put b checkpointed
+        keel restore --version 1 keel://demo/d/a; keel rm -r keel://demo/d; keel restore -r keel://demo/d
+        test "$(names)" = 'd/a d/b d/b-wal'"#,
+    );
+}

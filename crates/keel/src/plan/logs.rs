@@ -1,7 +1,7 @@
 //! Which logs belong to a database that is restored. Its program replays whichever it finds, so it gets those of its own time.
 
-use keel_client::Earlier;
-use keel_proof::limits::PATH_BYTES;
+use keel_client::{Earlier, Recency};
+use keel_proof::limits::{PAGE_ITEMS, PATH_BYTES};
 use keel_proof::{Time, Version};
 
 use crate::error::About;
@@ -37,19 +37,42 @@ pub(super) async fn had_its_database(project: &Project, log: &str, moment: Time)
     is_log_of(project, log, path, then).await
 }
 
-/// Whether this is a log whose database has had other bytes since it was `deleted`.
-pub(super) async fn is_spent(project: &Project, log: &str, deleted: Time) -> Result<bool> {
-    let Some((path, latest)) = named_by(project, log).await? else { return Ok(false) };
-    let last_saved = match latest.content {
+/// Whether this is a log that belongs to other bytes than its database's last.
+pub(super) async fn is_spent(project: &Project, log: &Live, deleted: Time) -> Result<bool> {
+    let Some((path, latest)) = named_by(project, &log.path).await? else { return Ok(false) };
+    let last = match latest.content {
         Some(_) => Some(latest.clone()),
         None => project.keel.user.last_kept(&project.key(path)?, &latest).await?,
     };
-    let Some(last_saved) = last_saved.filter(|it| deleted <= it.time) else { return Ok(false) };
-    let beside_it = version_at(project, path, &latest, just_before(deleted)).await?;
-    if beside_it.is_some_and(|it| it.content == last_saved.content) {
+    let Some(last) = last else { return Ok(false) };
+    let is_as_at = async |moment| -> Result<bool> {
+        Ok(version_at(project, path, &latest, moment).await?.is_some_and(|it| it.content == last.content))
+    };
+    if last.time <= log.version.time || is_as_at(log.version.time).await? {
         return Ok(false);
     }
-    is_log_of(project, log, path, Some(last_saved)).await
+    // A checkpoint changes a database and may leave its log as it is. A restore takes it back to before that log.
+    if is_as_at(just_before(deleted)).await?
+        && !was_saved_before(project, path, &last, log.version.time).await?
+    {
+        return Ok(false);
+    }
+    is_log_of(project, &log.path, path, Some(last)).await
+}
+
+/// Whether a kept version from before that moment has this one's bytes.
+async fn was_saved_before(project: &Project, path: &str, version: &Version, moment: Time) -> Result<bool> {
+    let key = project.key(path)?;
+    let mut before = version.number;
+    loop {
+        let page =
+            project.keel.user.history(&key, Some(before), PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value;
+        if page.iter().any(|it| it.time < moment && it.content == version.content) {
+            return Ok(true);
+        }
+        let Some(oldest) = page.last() else { return Ok(false) };
+        before = oldest.number;
+    }
 }
 
 pub(super) fn just_before(time: Time) -> Time {

@@ -129,7 +129,7 @@ impl Restoring {
             for file in project.keel.user.deleted_among(project.id(), without_leases(items)).await? {
                 if let Some(item) =
                     file.last_kept.and_then(|kept| Item::of(project, file.path, kept, &file.delete))
-                    && !Box::pin(logs::is_spent(project, &item.old.path, file.delete.time)).await?
+                    && !Box::pin(logs::is_spent(project, &item.old, file.delete.time)).await?
                 {
                     lives.insert(item.old.path.clone(), (item.old.version.time, file.delete.time));
                     self.items.push(item);
