@@ -128,7 +128,9 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [UP11a](UP11a.md): racing syncs can still mix a database and a log, where no guard reaches
 - [UP15a](UP15a.md): a sync of rewritten files that is refused for quota makes the next upload wait, and exit with 5
 - [UR5a](UR5a.md): removals by a site key that a restore has lost wait for her next invitation
+- [UR6](UR6.md): an erased private project came back with its members
 - [UR7](UR7.md): a link outlives a folder whose last file is deleted
+- [VR8](VR8.md): after a restore, a leaver rejoins the group at the lab's other site
 - [WB8](WB8.md): a deleted folder cannot be restored unless the quota has room for it twice
 - [WB11](WB11.md): restoring a folder brings back what had been deleted or renamed before
 - [WB16](WB16.md): small faults of the lab's site
@@ -1198,7 +1200,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [UR3](UR3.md): a machine that a lost browser had invited joined after the sign-out
 - [UR4](UR4.md): after a restore, the site put a removed person back into the group
 - [UR5](UR5.md): whoever got her key since the backup was not told of her lost saves
-- [UR6](UR6.md): an erased private project came back with its members
 - [US1](US1.md): a watch never sent a growing HDF5 or WAV file, and did not name it
 - [US2](US2.md): the changelog offered `--keep-going` to a watch, which refused it
 - [US3](US3.md): `--every` no longer limited a watch's versions
@@ -1215,6 +1216,15 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [VF7](VF7.md): a database with a path of over 1,016 bytes could not be restored
 - [VP1](VP1.md): `restore -r` left out the log of a database that had just been restored
 - [VP4](VP4.md): `restore -r` brought back the later log that an earlier restore had deleted
+- [VR1](VR1.md): a save that a sign-out cut off was refused, and applied
+- [VR2](VR2.md): `accept-loss` forked the keyring of an erased private project
+- [VR3](VR3.md): a newcomer who tried twice was left outside the group
+- [VR4](VR4.md): each later recovery emptied a private project that was once erased and kept
+- [VR5](VR5.md): a code that was a device's key was not withdrawn, and nothing said so
+- [VR6](VR6.md): a download went on after the sign-out
+- [VR7](VR7.md): a restore brought back a withdrawn code
+- [VR9](VR9.md): after a mistyped name, the right only to add became the right to read
+- [VR10](VR10.md): her own sign-out spent all her devices
 - [WB1](WB1.md): after one unrelated upload, the web site replaced a colleague's newer save
 - [WB2](WB2.md): the web site could not show a snapshot without a quorum
 - [WB3](WB3.md): Delete on a stale page deleted a file of another project of that name

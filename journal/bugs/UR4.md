@@ -17,7 +17,7 @@ The exact cure is a mark in the catalog for a stranger. It would need level 4, l
 
 ## Cost
 
-A manager adds again everyone whose enrolment was lost. So she does for someone whose first enrolment timed out, once the catalog has had a recovery. Someone who had been ended has an account with no group, until her manager runs `accept-loss` again. If `people/` is lost too, the site takes her for a newcomer.
+A manager adds again everyone whose enrolment was lost. Someone who had been ended has an account with no group, until her manager runs `accept-loss` again. If `people/` is lost too, the site takes her for a newcomer ([VR8](VR8.md)).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # UR6: an erased private project came back with its members
 
-**State:** fixed
+**State:** open
 
 ## How it showed
 
@@ -12,12 +12,9 @@ A model found it. Una had erased the project, and ran `accept-loss` after a rest
 
 ## Fix
 
-It removes them, with a new key, while the project is not confirmed.
-
-## Cost
-
-A keyring's entry takes no date. So if she keeps the project, a later recovery has her remove its members again, and she is told.
+None. Having `accept-loss` remove them was tried, and undone: it forked the keyring ([VR2](VR2.md)), and removed later members at each recovery ([VR4](VR4.md)).
+The place for it is the confirmation, when all owners have put back their entries.
 
 ## Tests
 
-`an_erased_private_project_comes_back_with_only_its_owners`, in `cli/tests/cluster/lost_layout.rs`.
+`an_erased_private_project_comes_back_with_only_its_owners`, in `cli/tests/cluster/lost_layout.rs`, which is expected to fail.

@@ -82,13 +82,15 @@ impl Keel {
         })
     }
 
-    /// Nobody can join with this ticket any more. A device that has joined with it stays.
+    /// Nobody can join with this ticket any more. A device that has joined with it stays. It fails for anyone's key.
     pub async fn withdraw_invitation(&self, ticket: PublicKey) -> Result<()> {
         let user = &self.0.user;
+        let is_a_key =
+            || Error::usage("an invitation was made out to someone's key, and cannot be withdrawn".into());
         let withdraw = async {
             match user.devices_of(self.person(), Recency::Fresh).await {
                 // She has given a device's key for a ticket, and that device is not to end.
-                Ok(devices) if devices.live.contains(&ticket) => return Ok(()),
+                Ok(devices) if devices.live.contains(&ticket) => return Err(is_a_key()),
                 Err(Cause::NotEnrolled) => return Ok(()),
                 devices => devices?,
             };
@@ -107,9 +109,7 @@ impl Keel {
             )?;
             match known {
                 (None, None) => Ok(()),
-                _ => Err(Error::usage(
-                    "an invitation was made out to someone's key, and cannot be withdrawn".into(),
-                )),
+                _ => Err(is_a_key()),
             }
         };
         self.0.updating(Box::pin(withdraw)).await

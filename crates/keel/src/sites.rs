@@ -19,9 +19,9 @@ pub struct Recoveries {
 }
 
 impl Recoveries {
-    /// Whether the catalog has ever had one.
-    pub fn is_any_of_the_catalog(&self) -> bool {
-        self.eras.iter().any(|(ring, ..)| *ring == RingId::CATALOG)
+    /// Each recovery of the catalog raises it.
+    pub fn era_of_the_catalog(&self) -> Era {
+        self.eras.iter().find(|(ring, ..)| *ring == RingId::CATALOG).map_or(Era(0), |(_, era, _)| *era)
     }
 
     /// Whether any ring has ever had one.

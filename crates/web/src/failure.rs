@@ -79,6 +79,12 @@ impl Failure {
         Self::new(StatusCode::BAD_REQUEST, detail)
     }
 
+    /// For a change that a sign-out has stopped, whose outcome is unknown.
+    pub fn cut_off() -> Self {
+        let why = "you have been signed out, and the change may yet be made; sign in, and look before you try again";
+        Self { heading: "Signed out", ..Self::new(StatusCode::SERVICE_UNAVAILABLE, why) }
+    }
+
     /// For a change to several paths, whose conflict must say which is meant.
     pub fn of_a_plan(error: Error) -> Self {
         if error.latest().is_some() { Self::new(StatusCode::CONFLICT, error) } else { error.into() }

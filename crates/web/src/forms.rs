@@ -211,8 +211,8 @@ pub async fn share(target: Target, Form(form): Form<Grant>) -> Result<Response> 
         Err(error) if error.claimed_key().is_some() => return Err(error.into()),
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Invalid) => {
             let slip = pages::Slip { who, right, days: form.days, error: &error };
-            // The page of people has only the form for the whole project, and with no end.
-            let page = match target.path().is_empty() && form.days == 0 {
+            // The page of people has only the form for the whole project, with no end and no right only to add.
+            let page = match target.path().is_empty() && form.days == 0 && right != Some(Right::Add) {
                 true => pages::people_after_a_slip(&target, slip).await?,
                 false => pages::sharing_after_a_slip(&target, slip).await?,
             };

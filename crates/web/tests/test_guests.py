@@ -225,6 +225,14 @@ def test_a_name_that_is_nearly_right_brings_the_folders_form_back_with_the_right
     assert f"{project}@lab".encode() not in cluster.keel("project", "members", project)
 
 
+def test_a_mistyped_name_keeps_the_right_only_to_add_at_a_projects_top(browser, project):
+    browser.press("Share")
+    browser.find("#right").send_keys("Add")
+    browser.find("#who").send_keys("nobody-at-all", Keys.ENTER)
+    browser.shows("Nothing was shared")
+    assert browser.find("#right").get_attribute("value") == "add"
+
+
 def test_a_reload_makes_no_second_link(cluster, browser, project):
     browser.press("Share")
     browser.press("Make the link")

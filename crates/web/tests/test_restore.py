@@ -1,17 +1,24 @@
 """A restore from backups, for people who have only their lab's site."""
 
 import contextlib
+import http.client
+import http.server
 import os
 import re
 import signal
 import subprocess
+import threading
+import time
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
-from harness import Cluster, eventually
-from test_sign_in import invite_site, log_in, member
+from harness import PATIENCE_S, Cluster, eventually
+from test_sign_in import invite_site, is_denied, log_in, member, members_of
 
 from lab import Client, Lab, demo_provider
+
+FORM = "application/x-www-form-urlencoded"
 
 
 @pytest.fixture
@@ -138,3 +145,80 @@ def test_whoever_joined_since_the_backup_is_told_of_her_loss_and_gets_no_lost_me
         assert invite_site(site, "li", li, tmp_path).status == 303
         failure = member(site, "li").ask(paper)
         assert failure.status == 502 and "may be lost" in failure.text
+
+
+def succeeds(cluster, *words):
+    return subprocess.run(["keel", *words], env=cluster.environment, capture_output=True).returncode == 0
+
+
+def recover(cluster, servers):
+    servers.restore()
+    eventually("a recovery", lambda: succeeds(cluster, "admin", "recover", "--yes"))
+    cluster.keel("accept-loss")
+    cluster.keel("admin", "confirm", "--yes")
+
+
+def test_a_newcomer_whose_first_try_was_cut_off_joins_the_group_after_a_recovery(cluster, tmp_path):
+    with contextlib.closing(Servers(cluster, tmp_path / "backups")) as servers:
+        servers.back_up()
+        recover(cluster, servers)
+        site = Lab(cluster, tmp_path, "lab")
+        site.start_site("site", demo_provider(cluster))
+        nina = Client(site)
+        joining = urlsplit(nina.ask(nina.visit_provider("nina")).to)
+        headers = {"Cookie": "; ".join(f"{it.name}={it.value}" for it in nina.cookies), "Sec-Fetch-Site": "same-origin"}
+        with contextlib.closing(http.client.HTTPSConnection(site.listen, context=nina.tls)) as tab:
+            tab.request("POST", f"/join?{joining.query}", b"", headers | {"Content-Type": FORM})
+            # The site has written her key, and is about to send it to the catalog.
+            deadline = time.monotonic() + PATIENCE_S
+            while not any(site.profile.glob("by-key/*")):
+                assert time.monotonic() < deadline
+                time.sleep(0.001)
+            site.restart()
+        member(site, "nina")
+        assert "nina@lab" in members_of(site)
+
+
+def test_the_site_withdraws_a_code_again_after_a_restore(cluster, tmp_path):
+    site = Lab(cluster, tmp_path, "lab")
+    site.start_site("site", demo_provider(cluster))
+    lost, welcome = member(site, "ada"), None
+    lost.ask("/projects", {"name": "thesis", "home": "hamburg"})
+    laptop = log_in(site, lost, tmp_path / "laptop")
+
+    class Keeper(http.server.BaseHTTPRequestHandler):
+        """It stands for a machine that has fetched its invitation, and uses it only later."""
+
+        def do_GET(self):
+            self.send_response(200 if welcome else 204)
+            self.end_headers()
+            self.wfile.write(welcome or b"")
+
+        def log_message(self, *_):
+            pass
+
+    with contextlib.ExitStack() as cleanup:
+        servers = cleanup.enter_context(contextlib.closing(Servers(cluster, tmp_path / "backups")))
+        servers.back_up()
+        servers.start()
+        eventually("the servers", lambda: succeeds(cluster, "status", "--full", "100"))
+        keeper = cleanup.enter_context(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Keeper))
+        threading.Thread(target=keeper.serve_forever, daemon=True).start()
+        cleanup.callback(keeper.shutdown)
+        command = ["keel", "login", f"http://127.0.0.1:{keeper.server_port}", "--device", "his"]
+        environment = cluster.environment | {"KEEL_HOME": str(tmp_path / "his")}
+        pipes = dict(stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        login = cleanup.enter_context(subprocess.Popen(command, env=environment, **pipes))
+        cleanup.callback(login.kill)
+        code = next(line for line in login.stderr if re.fullmatch(r"\s+\w{64}\s", line)).strip()
+        assert lost.ask("/devices", {"code": code}).status == 303
+        fetched = lost.ask(f"/welcome/{code}").body
+        assert lost.ask("/sign-out", {}).to == "/"
+
+        assert member(site, "ada").ask("/devices/end", {"key": "laptop"}).status == 303
+        recover(cluster, servers)
+        # The site withdraws the codes before it repeats her removals.
+        subprocess.run(["keel", "accept-loss"], env=cluster.environment | laptop, capture_output=True)
+        eventually("her laptop to end again", lambda: is_denied(cluster, laptop, "thesis"))
+        welcome = fetched
+        assert login.wait(PATIENCE_S) != 0, "his machine has joined"

@@ -8,6 +8,7 @@ import json
 import re
 import secrets
 import shutil
+import ssl
 import subprocess
 import threading
 import time
@@ -422,6 +423,8 @@ def test_a_sign_out_withdraws_the_invitations_that_no_machine_has_used(cluster, 
     lost = member(site, "ada")
     lost.ask("/projects", {"name": site.group, "home": "hamburg"})
     laptop = log_in(site, lost, tmp_path / "laptop")
+    assert lost.ask("/sign-out", {}).to == "/", "a code that has been used is no flaw"
+    lost = member(site, "ada")
     environment = cluster.environment | {"KEEL_HOME": str(tmp_path / "his")}
     welcome = None
 
@@ -448,7 +451,7 @@ def test_a_sign_out_withdraws_the_invitations_that_no_machine_has_used(cluster, 
             laptops = re.search(rb"[0-9a-f]{64}", cluster.keel("device", "ls", "--json", **laptop).splitlines()[-1])
             assert lost.ask("/devices", {"code": laptops[0]}).status == 303
             site.restart()
-            assert member(site, "ada").ask("/sign-out", {}).to == "/"
+            assert "someone's key, and cannot be withdrawn" in member(site, "ada").ask("/sign-out", {}).text
             welcome = fetched
             assert login.wait(PATIENCE_S) != 0, "his machine has joined"
         keeper.shutdown()
@@ -461,12 +464,33 @@ def test_a_sign_out_ends_the_requests_that_are_under_way(site):
     form = b"code=" + b"ab" * 32
     headers |= {"Content-Type": "application/x-www-form-urlencoded", "Content-Length": len(form)}
     with contextlib.closing(http.client.HTTPSConnection(site.listen, context=lost.tls, timeout=PATIENCE_S)) as held:
-        held.request("POST", "/devices", form[:-1], headers)
+        held.request("POST", "/devices", None, headers | {"Expect": "100-continue"})
+        assert held.sock.recv(100).startswith(b"HTTP/1.1 100"), "the site has begun to read the form"
         assert member(site, "ada").ask("/sign-out", {}).to == "/"
-        with contextlib.suppress(OSError):
-            held.send(form[-1:])
-            assert held.getresponse().status == 403
+        answer = held.getresponse()
+        assert answer.status == 503 and b"may yet be made" in answer.read()
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            held.send(form)
     assert lost.ask("/welcome/" + "ab" * 32).status == 204
+
+
+def test_a_sign_out_breaks_off_a_download(site):
+    lost = member(site, "ada")
+    lost.ask("/projects", {"name": site.group, "home": "hamburg"})
+    large = f"/projects/{site.group}/content?path=large"
+    assert lost.ask(large, secrets.token_bytes(45_000_000), "PUT").status == 200
+    with lost.opener.open(site.url + large, timeout=PATIENCE_S) as download:
+        download.read(1000)
+        assert member(site, "ada").ask("/sign-out", {}).to == "/"
+        with pytest.raises((http.client.IncompleteRead, ConnectionError, ssl.SSLError)):
+            download.read()
+
+
+def test_a_sign_out_spends_few_of_her_devices(site, tmp_path):
+    lost = member(site, "ada")
+    assert [lost.ask("/devices", {"code": secrets.token_hex(32)}).status for _ in range(17)] == [303] * 16 + [429]
+    assert lost.ask("/sign-out", {}).to == "/"
+    log_in(site, member(site, "ada"), tmp_path / "laptop")
 
 
 def test_the_demos_lab_needs_no_set_up(cluster, browser):

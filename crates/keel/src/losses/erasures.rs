@@ -1,13 +1,9 @@
 //! Erasing again what this profile has erased, and a recovery has brought back.
 
-use std::collections::BTreeMap;
-
-use keel_client::{
-    AddedKeys, EndedRight, Erased, Erasure, Error, Pick, PlaceOfRight, Recency, User, printable,
-};
+use keel_client::{EndedRight, Erased, Erasure, Error, Pick, PlaceOfRight, Recency, User, printable};
 use keel_proof::guard::Moment;
 use keel_proof::snapshot::SnapshotId;
-use keel_proof::{Key, PublicKey, Refusal, Right, VersionNumber};
+use keel_proof::{Key, Refusal, Right, VersionNumber};
 
 use super::{Report, ended_rights, first_of, notes_in};
 use crate::Result;
@@ -45,7 +41,7 @@ pub async fn erase_again(handle: &Handle, report: Report<'_>) -> Result<()> {
 }
 
 /// ⚠ It is not erased again, since another owner may have saved there since. Its other members lose their rights, as they
-/// did by the removal.
+/// did by the removal. Those of a private project have none until an owner confirms them.
 async fn shut_project(note: &Erasure, at: Moment, user: &User, report: Report<'_>) -> Result<()> {
     let rights = user.rights_in_first_ring(note.project).await?;
     let name = printable(&note.name);
@@ -54,31 +50,12 @@ async fn shut_project(note: &Erasure, at: Moment, user: &User, report: Report<'_
          --erase-files {name}`"
     ));
     if note.project.is_private() {
-        return shut_private_project(note, rights, user, report).await;
+        return Ok(());
     }
     for (member, _) in rights.into_iter().filter(|(_, right)| *right < Right::Own) {
         let ended = EndedRight { place: PlaceOfRight::Project(note.project), member, right: None, at };
         ended_rights::repeat(&ended, user, report).await?;
     }
-    Ok(())
-}
-
-/// A keyring's entry takes no date, so this stops once an owner has confirmed the members. Recovery keys stay.
-async fn shut_private_project(
-    note: &Erasure,
-    rights: BTreeMap<PublicKey, Right>,
-    user: &User,
-    report: Report<'_>,
-) -> Result<()> {
-    let members = rights.into_iter().filter(|(_, right)| matches!(right, Right::Read | Right::Write));
-    let members = Vec::from_iter(members.map(|(member, _)| member));
-    if members.is_empty() || user.is_confirmed_at(&Key::new(note.project, ""), Recency::Fresh).await?.value {
-        return Ok(());
-    }
-    for member in &members {
-        user.unshare(note.project, *member, Some(AddedKeys::Keep)).await?.saved()?;
-    }
-    report(format!("only its owners are left in keel://{}", printable(&note.name)));
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use std::{fs, io};
 use axum::http::StatusCode;
 use keel::raw::{EndedRight, Erasure, Handle, Profile};
 use keel_proof::device::Device;
-use keel_proof::{Hash, SecretKey};
+use keel_proof::{Era, Hash, RingId, SecretKey};
 
 use crate::failure::{Failure, Result};
 
@@ -20,6 +20,9 @@ const DRAFT: &str = "new";
 
 /// A key's folder has this file until the site has taken its person out of the group.
 const OUTSIDE: &str = "outside-the-group";
+
+/// A key's folder has this file if the site knew of a recovery of the catalog when it made the key.
+const ERA: &str = "catalog-era";
 
 /// Whether someone's enrolment leaves her in the site's group.
 #[derive(Clone, Copy, PartialEq)]
@@ -79,6 +82,11 @@ impl HeldKeys {
         let client = self.site.user.client();
         let next = Profile::join(&draft, &client.directory(), key, self.site.profile.site())?;
         let next = next.become_device(device.clone())?;
+        let era = client.committee(RingId::CATALOG).era;
+        if era > Era(0) {
+            let note = draft.join(ERA);
+            fs::write(&note, era.0.to_string()).and_then(|()| sync(&note)).map_err(cannot_keep)?;
+        }
         if standing == Standing::Outside {
             fs::write(draft.join(OUTSIDE), "").and_then(|()| sync(&draft)).map_err(cannot_keep)?;
         }
@@ -109,6 +117,12 @@ impl HeldKeys {
     pub fn standing_due(profile: &Profile) -> Result<Standing> {
         let is_due = profile.folder().join(OUTSIDE).try_exists().map_err(cannot_keep)?;
         Ok(if is_due { Standing::Outside } else { Standing::AsItIs })
+    }
+
+    /// No recovery that began this era of the catalog, or an earlier one, can have lost the key.
+    pub fn era_of(profile: &Profile) -> Era {
+        let note = fs::read_to_string(profile.folder().join(ERA)).ok();
+        Era(note.and_then(|era| era.parse().ok()).unwrap_or(0))
     }
 
     pub fn note_outside(profile: &Profile) -> Result<()> {

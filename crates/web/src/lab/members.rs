@@ -41,7 +41,7 @@ const CHECK_PERIOD: Duration = Duration::from_secs(10);
 pub struct Member {
     pub routes: Router,
     /// Ends her requests that are under way.
-    pub signed_out: Notify,
+    pub signed_out: Arc<Notify>,
     keel: Keel,
     profile: Profile,
     checked: Mutex<Instant>,
@@ -204,13 +204,19 @@ impl Members {
             (self.keys.newest_of(account)?, self.held_for(account)?)
         };
         let Some(newest) = newest else { return Ok(()) };
+        let invitations = Invitations::of(&newest);
         let keel = Keel::from(self.host.handle.beside(newest)?);
+        let withdrawn = if may_have_lost { invitations.withdraw_again(&keel).await } else { Ok(()) };
         let repeated = if may_have_lost { repeat_lost_changes(&keel).await } else { Ok(()) };
         let site = self.site();
         if let Some(person) = site.person_with_account(&self.charter, account, &held).await? {
             site.tie_account(&Tie { charter: self.charter.clone(), account, person: person.key }).await?;
         }
-        Ok(repeated?)
+        // The caller tries again only after a failure that may pass.
+        match repeated {
+            Err(error) if error.may_pass() => Err(error.into()),
+            repeated => withdrawn.and(repeated.map_err(Failure::from)),
+        }
     }
 
     fn place_of(&self, account: Hash) -> Arc<Place> {
@@ -278,7 +284,9 @@ impl Members {
         if self.person_with(account).await?.is_some() {
             return HeldKeys::standing_due(&last);
         }
-        let may_be_lost = self.site().recoveries().await?.is_any_of_the_catalog();
+        // The catalog may also never have got a key, as when she has closed the page.
+        let era = self.site().recoveries().await?.era_of_the_catalog();
+        let may_be_lost = self.keys.all_of(account)?.iter().any(|key| HeldKeys::era_of(key) != era);
         Ok(if may_be_lost { Standing::Outside } else { Standing::AsItIs })
     }
 
@@ -309,7 +317,7 @@ impl Members {
         let account = Arc::new(self.host.account(handle, String::new(), Some(Arc::clone(&self.terms))));
         tokio::spawn(Account::learn_name(Arc::clone(&account)));
         Ok(Arc::new(Member {
-            signed_out: Notify::new(),
+            signed_out: Arc::default(),
             keel: account.keel.clone(),
             profile,
             routes: routes_of(account).fallback(no_such_page),

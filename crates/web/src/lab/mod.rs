@@ -17,11 +17,13 @@ use std::io;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::body::{Body, HttpBody};
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
+use futures_util::{TryStreamExt, stream};
 use keel::Error;
 use keel_http::{cannot_serve, new_secret};
 use keel_proof::{Hash, Verifier};
@@ -172,13 +174,20 @@ async fn to_her_pages(State(lab): State<Arc<Lab>>, request: Request) -> Response
             if member.take_check() {
                 tokio::spawn(end_if_ended(Arc::clone(&lab), visitor.account, Arc::clone(&member)));
             }
-            let signed_out = member.signed_out.notified();
+            let mut signed_out = Box::pin(Arc::clone(&member.signed_out).notified_owned());
             // A sign-out since the first look has not woken that.
             if lab.session(request.headers()).is_some() {
-                tokio::select! {
+                let only_reads = request.method().is_safe();
+                let answer = tokio::select! {
                     biased;
-                    () = signed_out => {}
-                    answer = member.routes.clone().oneshot(request) => return answer.into_response(),
+                    () = &mut signed_out => None,
+                    answer = member.routes.clone().oneshot(request) => Some(answer.into_response()),
+                };
+                match answer {
+                    Some(answer) => return answer.map(|body| until(signed_out, member, body)),
+                    None if only_reads => {}
+                    // Its update may be with a ring already.
+                    None => return Failure::cut_off().into_response(),
                 }
             }
             (StatusCode::FORBIDDEN, pages::entrance(lab.members.group(), Some("/"))).into_response()
@@ -190,6 +199,26 @@ async fn to_her_pages(State(lab): State<Arc<Lab>>, request: Request) -> Response
             (StatusCode::FORBIDDEN, page).into_response()
         }
     }
+}
+
+/// A download breaks off at a sign-out. It keeps `member` alive, since the sign-out finds her requests through that.
+fn until(
+    signed_out: impl Future<Output = ()> + Send + Unpin + 'static,
+    member: Arc<Member>,
+    body: Body,
+) -> Body {
+    if body.size_hint().exact().is_some() {
+        return body;
+    }
+    let state = (signed_out, member, body.into_data_stream());
+    Body::from_stream(stream::try_unfold(state, |(mut signed_out, member, mut chunks)| async move {
+        let chunk = tokio::select! {
+            biased;
+            () = &mut signed_out => return Err(axum::Error::new("she has signed out")),
+            chunk = chunks.try_next() => chunk?,
+        };
+        Ok(chunk.map(|chunk| (chunk, (signed_out, member, chunks))))
+    }))
 }
 
 /// No request waits for this, since projects work while the catalog does not.
