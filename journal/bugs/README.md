@@ -130,6 +130,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [UR5a](UR5a.md): removals by a site key that a restore has lost wait for her next invitation
 - [UR6](UR6.md): an erased private project came back with its members
 - [UR7](UR7.md): a link outlives a folder whose last file is deleted
+- [VR5](VR5.md): a code that is a device's key is not withdrawn
 - [VR8](VR8.md): after a restore, a leaver rejoins the group at the lab's other site
 - [WB8](WB8.md): a deleted folder cannot be restored unless the quota has room for it twice
 - [WB11](WB11.md): restoring a folder brings back what had been deleted or renamed before
@@ -1220,7 +1221,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [VR2](VR2.md): `accept-loss` forked the keyring of an erased private project
 - [VR3](VR3.md): a newcomer who tried twice was left outside the group
 - [VR4](VR4.md): each later recovery emptied a private project that was once erased and kept
-- [VR5](VR5.md): a code that was a device's key was not withdrawn, and nothing said so
 - [VR6](VR6.md): a download went on after the sign-out
 - [VR7](VR7.md): a restore brought back a withdrawn code
 - [VR9](VR9.md): after a mistyped name, the right only to add became the right to read

@@ -1,6 +1,6 @@
-# VR5: a code that was a device's key was not withdrawn, and nothing said so
+# VR5: a code that is a device's key is not withdrawn
 
-**State:** fixed
+**State:** open
 
 ## How it showed
 
@@ -12,12 +12,9 @@ A model found it. The thief pasted his own device's key as a code. Ada signed ou
 
 ## Fix
 
-It fails as for anyone else's key, so the sign-out's page says that a machine may still join, and tells her to look again in an hour.
-
-## Cost
-
-⚠ He can still join within that hour, as [UR3](UR3.md) says of any key. To stop it, the catalog would have to refuse a ticket that is an ended device's key, which needs a level.
+Only the silence is mended. It fails as for anyone else's key, so the sign-out's page says that a machine may still join, and tells her to look again in an hour.
+He can still join within that hour, as [UR3](UR3.md) says of any key. To stop it, the catalog would have to refuse a ticket that is an ended device's key, which needs a level.
 
 ## Tests
 
-`test_a_sign_out_withdraws_the_invitations_that_no_machine_has_used`, in `web/tests/test_sign_in.py`.
+`audit/bugs/VR5.py`, which is expected to fail. The warning is in `test_a_sign_out_withdraws_the_invitations_that_no_machine_has_used`, in `web/tests/test_sign_in.py`.
