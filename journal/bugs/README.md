@@ -1216,7 +1216,10 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [VF6](VF6.md): in an outage, `keel mv -r` went on for 30 s after a signal
 - [VF7](VF7.md): a database with a path of over 1,016 bytes could not be restored
 - [VP1](VP1.md): `restore -r` left out the log of a database that had just been restored
+- [VP2](VP2.md): `cp --version` of a database deleted the log of that very state
+- [VP3](VP3.md): a database that kept being touched stopped a whole watch
 - [VP4](VP4.md): `restore -r` brought back the later log that an earlier restore had deleted
+- [VP5](VP5.md): of two racing `cp -r --if-absent`, one added none of its absent files
 - [VR1](VR1.md): a save that a sign-out cut off was refused, and applied
 - [VR2](VR2.md): `accept-loss` forked the keyring of an erased private project
 - [VR3](VR3.md): a newcomer who tried twice was left outside the group

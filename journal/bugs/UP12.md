@@ -14,7 +14,7 @@ Since [US5](US5.md) a small, closed file goes only with its listed stamp. Any ot
 
 ## Fix
 
-A file is being rewritten only if it was written. When a stamp has moved, the job reads the file into memory, and then asks the kernel's notices. It goes if they tell only of attributes, or if they tell nothing and only its change time has moved. A database cannot be held, so a `touch` of one repeats the round. The listing has the same rule, since `touch` also closes the file.
+A file is being rewritten only if it was written. When a stamp has moved, the job reads the file into memory, and then asks the kernel's notices. It goes if they tell only of attributes, or if they tell nothing and only its change time has moved. A database cannot be held, so it is read again, as [VP3](VP3.md) says. The listing has the same rule, since `touch` also closes the file.
 
 | option | why not |
 |---|---|

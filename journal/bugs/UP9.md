@@ -14,7 +14,7 @@ A database was copied from a snapshot, a time or a version over a crashed one. T
 
 ## Fix
 
-A folder goes by its listing, as [UP7](UP7.md) says. For a database that is named alone, the log must be in the state that is copied, and the database must be the latest there.
+A folder goes by its listing, as [UP7](UP7.md) says. For a database that is named alone, the log must be in the state that is copied, and the database must be the latest there. [VP2](VP2.md) has the rule for an older one.
 
 ## Cost
 

@@ -6,8 +6,10 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Attributes, Error, Kind, Pick, Recency, User};
-use keel_proof::{Condition, Key, Metadata, RequestId};
+use keel_client::{Attributes, Earlier, Error, Kind, Pick, Recency, User};
+use keel_proof::content::Content;
+use keel_proof::limits::PAGE_ITEMS;
+use keel_proof::{Condition, Key, Metadata, RequestId, Version};
 
 use crate::database::{
     Format, LeftOut, LocalPart, Part, Reading, endings, has_whole_pages, is_taken_for_adder, log_endings,
@@ -205,7 +207,7 @@ impl Copier<'_> {
                 }
                 Transfer::Download(_, path) => path.with_ending(ending).is_taken(),
             };
-            if is_there && !self.leaves_log_out(&logs.database, ending).await? {
+            if is_there && !self.leaves_log_out(transfer, &logs.database, ending).await? {
                 logs.old.push(ending);
             }
         }
@@ -214,7 +216,7 @@ impl Copier<'_> {
 
     /// Whether the source has this log, and the user has left it out, perhaps for another command to copy. ⚠ Any other that
     /// the listing lacks has come since, and says nothing of the destination's. Nor does a reader's empty one.
-    async fn leaves_log_out(&self, database: &Entry, ending: &str) -> Result<bool> {
+    async fn leaves_log_out(&self, transfer: &Transfer, database: &Entry, ending: &str) -> Result<bool> {
         match database {
             Entry::Local(file) => Ok(file.left_out_logs.has(ending)
                 && LocalEntry::at(&file.path.with_ending(ending))?.is_some_and(|log| log.size() > 0)),
@@ -222,11 +224,49 @@ impl Copier<'_> {
                 // The log must be of the state that is copied, which may be a snapshot, a time or an old version.
                 let reader = self.user.reader_of(file.key.project, &file.address.project).await?;
                 let latest = reader.stat(&file.key, Pick::Latest, Recency::Fresh).await?.value;
-                Ok(latest.is_some_and(|latest| latest.number == file.number)
-                    && self.has(&reader, file.key.clone(), ending).await? == Some(true))
+                let Some(latest) = latest else { return Ok(false) };
+                if latest.number == file.number {
+                    return Ok(self.has(&reader, file.key.clone(), ending).await? == Some(true));
+                }
+                let key = Key::new(file.key.project, format!("{}{ending}", file.key.path));
+                let logs = Box::pin(logs_beside(&reader, file, &latest, &key)).await?;
+                Box::pin(self.has_log_among(&key, &logs, transfer, ending)).await
             }
             Entry::Keel(_) | Entry::Implied => Ok(false),
         }
+    }
+
+    /// Whether the destination's log has the bytes of one of these, which are the source's under `key`.
+    async fn has_log_among(
+        &self,
+        key: &Key,
+        logs: &[Content],
+        transfer: &Transfer,
+        ending: &str,
+    ) -> Result<bool> {
+        match transfer {
+            Transfer::Download(_, path) => {
+                for log in logs {
+                    if self.user.matches_file(key, *log, &path.with_ending(ending).to_path()).await? {
+                        return Ok(true);
+                    }
+                }
+            }
+            Transfer::Upload(_, to, _) => {
+                let to = log_of(to, ending).key();
+                let there = match self.user.before_update().stat(&to, Pick::Latest, Recency::Fresh).await {
+                    Err(Error::Denied) => None,
+                    latest => latest?.value.and_then(|it| it.content),
+                };
+                let Some(there) = there else { return Ok(false) };
+                for log in logs {
+                    if self.user.have_same_bytes((key, *log), (&to, there)).await? {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// A stream may be a database, and brings no log.
@@ -406,6 +446,35 @@ impl Copier<'_> {
         let removed = old.into_iter().map(|log| Done::Local(LocalChange::Deleted, log, Kind::File));
         Ok(Vec::from_iter(copies.into_iter().map(|copy| copy.done).chain(removed)))
     }
+}
+
+/// What the `log` has held while this was the database's version, which `latest` has replaced since.
+async fn logs_beside(reader: &User, database: &Stored, latest: &Version, log: &Key) -> Result<Vec<Content>> {
+    let last = match reader.stat(log, Pick::Latest, Recency::Fresh).await {
+        Err(Error::Denied | Error::Invalid(_)) => None,
+        last => last?.value,
+    };
+    let Some(last) = last else { return Ok(Vec::new()) };
+    let mut later = Vec::<Version>::new();
+    while later.last().is_none_or(|oldest| oldest.time > database.time) {
+        let before = later.last().map(|oldest| oldest.number);
+        let page = reader.history(log, before, PAGE_ITEMS, Recency::Fresh).await?.value;
+        if page.is_empty() {
+            break;
+        }
+        later.extend(page);
+    }
+    let mut logs = Vec::new();
+    if let Earlier::Live(first) = reader.file_at(log, &last, database.time).await? {
+        logs.extend(first.content);
+    }
+    for version in later.iter().rev().filter(|it| it.time > database.time) {
+        match reader.file_at(&database.key, latest, version.time).await? {
+            Earlier::Live(then) if then.number == database.number => logs.extend(version.content),
+            _ => break,
+        }
+    }
+    Ok(logs)
 }
 
 fn log_of(database: &Remote, ending: &str) -> Remote {

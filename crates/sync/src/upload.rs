@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use keel::Saved;
 use keel::raw::{Links, save_staged};
-use keel_client::{Attributes, Error, Kind, Md5, Recency, Staged, Timestamp, User};
+use keel_client::{Attributes, Error, Kind, Md5, Pick, Recency, Staged, Timestamp, User};
 use keel_proof::limits::PATH_BYTES;
 use keel_proof::provided::Guard;
 use keel_proof::{Condition, Key, Metadata, ProjectId, Refusal, RequestId, VersionNumber};
@@ -16,7 +16,7 @@ use tokio::io::AsyncRead;
 use crate::database::{Reading, is_empty_log, is_index, is_part_on_disk};
 use crate::entry::{is_at_rest, write_back};
 use crate::growing::{Changed, look_again, stage_start};
-use crate::turns::{Turn, has_gone};
+use crate::turns::{Need, Turn, has_gone};
 use crate::{Conflict, Copied, Done, Entry, LocalEntry, Outdated, Remote, State, Stored, on_disk};
 
 pub enum Source {
@@ -181,9 +181,21 @@ impl Ready {
         labels: &Metadata,
         spared: Attributes,
     ) -> Result<Self> {
+        Self::despite_touches(user, source, to, labels, spared, &[]).await
+    }
+
+    /// As [`Self::of`]. See [`Reading::despite_touches`].
+    pub async fn despite_touches(
+        user: &User,
+        source: &Source,
+        to: &Remote,
+        labels: &Metadata,
+        spared: Attributes,
+        touched: &[&'static str],
+    ) -> Result<Self> {
         let (mut ready, entry) = Self::read(user, source, to, labels, spared).await?;
         if let Some(entry) = entry {
-            let mut reading = Reading::new(entry.clone(), Vec::new());
+            let mut reading = Reading::new(entry.clone(), Vec::new()).despite_touches(touched);
             reading.add(&entry, &ready);
             ready.absent_logs = Box::pin(reading.require_one_state_if_database(user)).await?;
         }
@@ -308,10 +320,16 @@ impl Ready {
         let staged = || self.staged.clone().provided(self.guards.clone());
         let send = |condition, labels| turn.save(user, &key, staged(), condition, labels, &note);
         let saved = save_staged(user, &key, self.size(), self.metadata.clone(), condition, send).await;
-        saved.map_err(|error| match error.as_raw() {
-            Error::Refused(Refusal::Guard) => Conflict::DatabaseChanged.into(),
-            _ => error.into(),
-        })
+        match saved {
+            Err(error) if matches!(error.as_raw(), Error::Refused(Refusal::Guard)) => {
+                // The ring checks the guards first, so it has not said whether the database is there.
+                if turn.need == Need::UnlessThere {
+                    Box::pin(require_absent(user, &key)).await?;
+                }
+                Err(Conflict::DatabaseChanged.into())
+            }
+            saved => Ok(saved?),
+        }
     }
 
     /// Stages it in a publication, which ends unless this is still the `latest` version.
@@ -341,6 +359,15 @@ impl Ready {
             None => Done::Exists(self.to.address.clone()),
         };
         Copied { done, source: self.source, destination }
+    }
+}
+
+/// It passes if the user cannot look.
+async fn require_absent(user: &User, key: &Key) -> Result<(), Error> {
+    let latest = user.before_update().stat(key, Pick::Latest, Recency::Fresh).await;
+    match latest.ok().and_then(|latest| latest.value).filter(|version| version.content.is_some()) {
+        Some(version) => Err(Error::Conflict { latest: version.number, live: true }),
+        None => Ok(()),
     }
 }
 

@@ -24,11 +24,18 @@ pub struct Reading {
     read_logs: Vec<LocalEntry>,
     /// The logs that the destination has already.
     kept_logs: Vec<LocalEntry>,
+    /// The endings of the parts whose new time is no write. The database's own is empty.
+    touched: Vec<&'static str>,
 }
 
 impl Reading {
     pub fn new(database: LocalEntry, kept_logs: Vec<LocalEntry>) -> Self {
-        Self { database, content: None, read_logs: Vec::new(), kept_logs }
+        Self { database, content: None, read_logs: Vec::new(), kept_logs, touched: Vec::new() }
+    }
+
+    /// Lets the parts with these endings have a new time. ⚠ The caller must learn afterwards that none was written.
+    pub fn despite_touches(self, endings: &[&'static str]) -> Self {
+        Self { touched: endings.to_vec(), ..self }
     }
 
     /// Notes that the database or a log has been read.
@@ -72,7 +79,7 @@ impl Reading {
         self.require_listed_logs(format)?;
         // The database comes last, since a rollback writes it before its journal goes.
         let now = LocalEntry::at(&self.database.path)?;
-        Ok(now.filter(|it| is_unwritten(it, &self.database)).ok_or(Changed)?)
+        Ok(now.filter(|it| self.is_unwritten("", it, &self.database)).ok_or(Changed)?)
     }
 
     fn require_listed_logs(&self, format: &Format) -> Result<()> {
@@ -81,7 +88,7 @@ impl Reading {
             let path = self.database.path.with_ending(ending);
             let now = if path.is_taken() { LocalEntry::at(&path)? } else { None };
             let is_as_listed = |log: &LocalEntry| match now.as_ref().filter(|it| it.size() > 0) {
-                Some(now) => is_unwritten(now, log),
+                Some(now) => self.is_unwritten(ending, now, log),
                 None => log.size() == 0,
             };
             if let Some(log) = find(&self.read_logs, &path) {
@@ -111,11 +118,14 @@ impl Reading {
         }
         Ok(())
     }
-}
 
-/// A new mode, owner or hard link is no write.
-fn is_unwritten(now: &LocalEntry, listed: &LocalEntry) -> bool {
-    now.stamp.is_like(listed.stamp) || now.stamp.is_renamed_from(listed.stamp)
+    /// A new mode, owner or hard link is no write.
+    fn is_unwritten(&self, ending: &str, now: &LocalEntry, listed: &LocalEntry) -> bool {
+        let is_same_file = now.stamp.inode == listed.stamp.inode && now.stamp.size == listed.stamp.size;
+        now.stamp.is_like(listed.stamp)
+            || now.stamp.is_renamed_from(listed.stamp)
+            || is_same_file && self.touched.contains(&ending)
+    }
 }
 
 fn find<'a>(logs: &'a [LocalEntry], path: &LocalPath) -> Option<&'a LocalEntry> {
@@ -141,7 +151,7 @@ mod tests {
         let mut read_logs = Vec::from_iter(logs.iter().map(|ending| write(ending, 1)));
         let kept_logs = read_logs.split_off(read);
         changed.iter().for_each(|ending| _ = write(ending, 1012));
-        Reading { database, content: None, read_logs, kept_logs }.require_as_listed(&DUCKDB).is_ok()
+        Reading { read_logs, ..Reading::new(database, kept_logs) }.require_as_listed(&DUCKDB).is_ok()
     }
 
     #[test]

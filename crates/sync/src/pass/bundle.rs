@@ -1,5 +1,6 @@
 //! One try at making all of a step's changes in one block (rule U5).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -46,7 +47,11 @@ impl<W: Worker> Pass<'_, W> {
             Some(Err(error)) if error.class() == Class::Unavailable => Some(Err(error)),
             _ if is_stopped => None,
             _ if staged == 0 => return Tried::Ended(results),
-            _ => Some(self.publish(&bundle, jobs, staged).await),
+            _ => {
+                let failed =
+                    BTreeSet::from_iter(results.iter().filter(|(_, it)| it.is_err()).map(|(at, _)| *at));
+                Some(self.publish(&bundle, jobs, &failed, staged).await)
+            }
         };
         let mut failure = match published {
             Some(Ok(outcome)) => {
@@ -157,21 +162,24 @@ impl<W: Worker> Pass<'_, W> {
                 _ = has_ended.wait_for(|has| *has) => return None,
                 _ = sent.wait_for(|sent| *sent == changes), if jobs.iter().all(|it| it.job.is_one_request) => {}
             }
-            Some(self.publish(bundle, jobs, changes).await)
+            Some(self.publish(bundle, jobs, &BTreeSet::new(), changes).await)
         };
         let ((), early) = tokio::join!(stage_all, publish_early);
         (results, early)
     }
 
+    /// The jobs at the places in `failed` have staged nothing, so their guards need not hold.
     async fn publish(
         &self,
         bundle: &Bundle,
         jobs: &[Pending<'_, W::Task>],
+        failed: &BTreeSet<usize>,
         changes: usize,
     ) -> Result<Certified<Outcome>, Error> {
         // Each was checked when its change was staged. As many as fit are checked again as all take effect.
         let mut guards = Vec::new();
-        for ready in jobs.iter().flat_map(|it| &it.read).flatten().filter(|it| !it.guards.is_empty()) {
+        let staged = jobs.iter().enumerate().filter(|(at, _)| !failed.contains(at));
+        for ready in staged.flat_map(|(_, it)| &it.read).flatten().filter(|it| !it.guards.is_empty()) {
             let more = [&guards[..], &ready.guards].concat();
             if !guards_fit(&more) {
                 break;

@@ -265,14 +265,7 @@ fn a_watch_saves_no_page_of_a_transaction_without_its_journal() {
     shell.write("lab/x.db", &committed);
     let mut command = shell.command("sync --watch --every 0.2 lab keel://demo/lab");
     let up = Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-    let bytes_read = || {
-        let counts = fs::read_to_string(format!("/proc/{}/io", up.0.id())).unwrap();
-        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
-    };
-    while bytes_read() < 2_000_000 {
-        std::thread::sleep(std::time::Duration::from_millis(1));
-    }
-    up.signal(Signal::STOP);
+    stop_once_it_has_read(&up, 2_000_000);
     shell.write("lab/x.db-journal", "the old page");
     let file = File::options().write(true).open(shell.path("lab/x.db")).unwrap();
     file.write_all_at(b"uncommitted", 63_999_000).unwrap();
@@ -415,4 +408,76 @@ fn a_restore_of_deleted_files_brings_back_no_log_of_an_older_database() {
     assert_eq!(shell.script(restored), "lab/x.db\nlab/x.db-wal\n");
     shell.script("rm lab/x.db-wal; truncate -s 1024 lab/x.db; keel cp -r --yes lab keel://demo/lab");
     assert_eq!(shell.script(restored), "lab/x.db\n");
+}
+
+/// VP2.
+#[test]
+fn an_old_version_of_a_database_keeps_a_log_that_it_has_had() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("lab/x.db", [&b"SQLite format 3\0"[..], &[0; 496]].concat());
+    shell.script(
+        "echo one > lab/x.db-wal; keel sync lab keel://demo/lab; mkdir back
+         echo two > lab/x.db-wal; keel sync lab keel://demo/lab
+         truncate -s 1024 lab/x.db; echo new > lab/x.db-wal; keel sync lab keel://demo/lab",
+    );
+    for (version, left) in [(1, Some(b"one\n".to_vec())), (2, Some(b"two\n".to_vec())), (3, None)] {
+        for to in ["back/", "keel://demo/back/"] {
+            shell.run(&format!("cp --version {version} keel://demo/lab/x.db-wal {to}"));
+            shell.run(&format!("cp --version 1 keel://demo/lab/x.db {to}"));
+        }
+        assert_eq!(shell.read("back/x.db-wal"), left);
+        assert_eq!(in_keel(&shell, "back/x.db-wal"), left);
+    }
+}
+
+/// VP3.
+#[test]
+fn a_watch_saves_a_database_that_keeps_being_touched() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let database = [b"SQLite format 3\0", &noise(1, 16)[16..]].concat();
+    let names = ["lab/alone.db", "lab/x.db", "lab/x.db-wal"];
+    names.iter().for_each(|name| shell.write(name, &database));
+    shell.write("lab/other", "");
+    let program =
+        "import os, sys, time\nwhile True:\n  [os.utime(it) for it in sys.argv[1:]]; time.sleep(0.002)";
+    let paths = names.map(|name| shell.path(name));
+    let _toucher = Process(Command::new("python3").args(["-c", program]).args(&paths).spawn().unwrap());
+    let time = || fs::metadata(&paths[0]).unwrap().modified().unwrap();
+    let written = time();
+    eventually("it is being touched", || time() != written);
+    let mut command = shell.command("sync --watch lab keel://demo/lab");
+    let _up = Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    eventually("the other file is saved", || in_keel(&shell, "lab/other").is_some());
+    for name in names {
+        eventually(name, || in_keel(&shell, name).as_ref() == Some(&database));
+    }
+}
+
+/// VP5. The rival's database and log come after the copy has looked for logs, while it reads.
+#[test]
+fn a_database_that_a_rival_has_just_added_holds_no_absent_file_back() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.write("lab/x.db", [&b"SQLite format 3\0"[..], &[0; 496]].concat());
+    shell.script("cp -r lab rival; echo rows > rival/x.db-wal");
+    shell.write("lab/large", noise(1, 64));
+    let mut command = shell.command("cp -r --if-absent lab keel://demo/lab");
+    let copy = Process(command.stdout(Stdio::null()).spawn().unwrap());
+    stop_once_it_has_read(&copy, 2_000_000);
+    shell.script("keel cp -r --if-absent rival keel://demo/lab || [ $? = 4 ]");
+    resume(copy);
+    assert!(shell.run("ls keel://demo/lab/").starts_with("lab/large\nlab/x.db\n"));
+}
+
+fn stop_once_it_has_read(process: &Process, bytes: u64) {
+    let bytes_read = || {
+        let counts = fs::read_to_string(format!("/proc/{}/io", process.0.id())).unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    while bytes_read() < bytes {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    process.signal(Signal::STOP);
 }

@@ -40,8 +40,9 @@ impl Applier<'_> {
         top: &Remote,
         database: &Whole,
         copies: &[Update],
+        touched: &[&'static str],
     ) -> Result<Vec<Ready>> {
-        let mut reading = database.reading();
+        let mut reading = database.reading().map(|it| it.despite_touches(touched));
         let mut parts = Vec::new();
         for copy in copies {
             let (source, spared) = self.source_of(copy)?;

@@ -59,7 +59,14 @@ impl Worker for Applier<'_> {
     async fn read(&self, parts: &Vec<Update>) -> Result<Vec<Ready>> {
         let Some(top) = self.pair.destination.remote() else { return Ok(Vec::new()) };
         if let Some(database) = &parts[0].database {
-            let mut read = Box::pin(self.read_database(top, database, parts)).await;
+            let mut read = Box::pin(self.read_database(top, database, parts, &[])).await;
+            if self.may_be_only_touched(&read) {
+                let touched = self.pair.edits.touched_parts(&database.name).await?;
+                if !touched.is_empty() {
+                    let again = Box::pin(self.read_database(top, database, parts, &touched)).await;
+                    read = self.unless_written(again, &database.name, &touched).await;
+                }
+            }
             if self.may_be_only_touched(&read) && self.pair.edits.was_only_touched(&database.name).await? {
                 read = Err(Outdated.into());
             }
@@ -349,7 +356,17 @@ impl Applier<'_> {
 
     async fn ready(&self, update: &Update, to: &Remote) -> Result<Ready> {
         let (source, spared) = self.source_of(update)?;
-        let ready = Ready::of(self.user(), &source, to, &Metadata::new(), spared).await;
+        let labels = Metadata::new();
+        let mut ready = Ready::of(self.user(), &source, to, &labels, spared).await;
+        if self.may_be_only_touched(&ready) && source.is_part_of_database() {
+            let touched = self.pair.edits.touched_parts(&update.name).await?;
+            if !touched.is_empty() {
+                let again =
+                    Box::pin(Ready::despite_touches(self.user(), &source, to, &labels, spared, &touched))
+                        .await;
+                ready = self.unless_written(again, &update.name, &touched).await;
+            }
+        }
         match &source {
             Source::Growing(listed) if self.may_be_only_touched(&ready) => {
                 let Some(file) = self.pair.edits.unwritten(&update.name, listed).await? else { return ready };
@@ -358,6 +375,14 @@ impl Applier<'_> {
             }
             _ => ready,
         }
+    }
+
+    /// For a database that has been read despite the new times of its `touched` parts. ⚠ The notices are read after the bytes.
+    async fn unless_written<T>(&self, read: Result<T>, name: &str, touched: &[&'static str]) -> Result<T> {
+        let read = read?;
+        let still = self.pair.edits.touched_parts(name).await?;
+        anyhow::ensure!(touched.iter().all(|ending| still.contains(ending)), Changed);
+        Ok(read)
     }
 
     fn may_be_only_touched<T>(&self, read: &Result<T>) -> bool {

@@ -7,6 +7,7 @@ use anyhow::Result;
 use tokio::sync::watch::Sender;
 
 use super::schedule::{Edit, Schedule};
+use crate::database::log_endings;
 use crate::{LocalEntry, Outdated, on_disk};
 
 /// How a round's jobs ask what has happened to a name since the round began.
@@ -41,6 +42,15 @@ impl Edits {
 
     pub async fn was_only_touched(&self, name: &str) -> Result<bool> {
         Ok(self.of(name).await? == Edit::Attributes)
+    }
+
+    /// The endings of this database's parts that have only been touched. Its own is empty.
+    pub async fn touched_parts(&self, name: &str) -> Result<Vec<&'static str>> {
+        let mut answers = self.0.subscribe();
+        answers.changed().await?;
+        let edits = answers.borrow();
+        let is_touched = |ending: &&str| edits.get(&format!("{name}{ending}")) == Some(&Edit::Attributes);
+        Ok([""].into_iter().chain(log_endings()).filter(is_touched).collect())
     }
 
     /// Waits for the next reading of the notices.
