@@ -31,7 +31,7 @@ pub enum Chore {
     /// Delete the checkpoint and the nodes of a ring that this server has left.
     Abandon(RingId),
     /// Copy out the saves that a recovery has dropped.
-    SetAside(Box<keel_machine::Dropped>),
+    SetAside,
     /// Note the older versions whose bytes must stay, though a copied state may not list them.
     FindFallbacks(Box<keel_machine::Jump>),
 }
@@ -50,12 +50,17 @@ pub fn run(
             Err(RecvTimeoutError::Timeout) => continue,
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         };
+        // Rule F6. After either of the last two, a restart would no longer find a dropped state.
+        if matches!(chore, Chore::SetAside | Chore::Checkpoint(..) | Chore::Abandon(_)) {
+            let all = std::mem::take(&mut *shared.dropped.lock());
+            all.iter().try_for_each(|dropped| crate::set_aside::store(shared, dropped, &mut waiting))?;
+        }
         match chore {
             Chore::Index(packed) => shared.kept.index(packed)?,
             Chore::Marks(notes) => shared.kept.marks.store(&notes)?,
             Chore::Keeping(ring, kept) => checkpointer.keep(ring, kept),
             Chore::Abandon(ring) => checkpointer.abandon(ring)?,
-            Chore::SetAside(dropped) => crate::set_aside::store(shared, &dropped, &mut waiting)?,
+            Chore::SetAside => {}
             Chore::FindFallbacks(jump) => shared.fallbacks.find(shared, &jump)?,
             Chore::Checkpoint(part, ticket, snapshots) => {
                 shared.fallbacks.copy()?;

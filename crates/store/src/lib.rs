@@ -246,6 +246,7 @@ impl Store {
                 self.or_fail(kept.marks.on_loss());
                 let (holder, time) = set_aside::pins_of(dropped);
                 kept.with_pins(|pins| pins.pin(holder, time, &Pinned::All(dropped.range.clone())));
+                self.shared.dropped.lock().push((**dropped).clone());
             }
             Write::Abandon(ring) => {
                 self.shared.nodes.leave(*ring);

@@ -169,7 +169,7 @@ impl PackWriter {
             Write::FindFallbacks(jump) => self.checkpoints.push(Chore::FindFallbacks(jump)),
             Write::Keeping(ring, kept) => self.checkpoints.push(Chore::Keeping(ring, kept)),
             Write::Abandon(ring) => self.checkpoints.push(Chore::Abandon(ring)),
-            Write::SetAside(dropped) => self.checkpoints.push(Chore::SetAside(dropped)),
+            Write::SetAside(_) => self.checkpoints.push(Chore::SetAside),
             Write::Scrubbed(note) => {
                 let mut batch = self.shared.index.batch();
                 batch.insert(Table::Scrub, &(), &note);

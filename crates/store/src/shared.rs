@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Disk, Fallback, Lookup, Run, Scrubbed, Space};
+use keel_machine::{Disk, Dropped, Fallback, Lookup, Run, Scrubbed, Space};
 use keel_proof::content::ChunkId;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::map::NodeSource;
@@ -55,6 +55,8 @@ pub struct Shared {
     pub writers: Mutex<Vec<Arc<Queue<Job>>>>,
     /// That of the vote log. A secondary has none.
     pub log_queue: std::sync::OnceLock<Arc<Queue<Job>>>,
+    /// The states that are yet to be set aside. ⚠ They are here, and in no part's queue, so that no part's checkpoint overtakes them.
+    pub dropped: Mutex<Vec<Dropped>>,
     /// The time that the log's slow syncs have taken lately.
     slow_for: Mutex<Duration>,
     page_cache: Arc<PageCache>,
@@ -115,6 +117,7 @@ impl Shared {
             report,
             writers: Mutex::default(),
             log_queue: Default::default(),
+            dropped: Mutex::default(),
             slow_for: Mutex::default(),
             page_cache,
             space_check: Mutex::default(),

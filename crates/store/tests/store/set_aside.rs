@@ -184,3 +184,20 @@ fn a_start_removes_an_unfinished_folder_and_no_other() {
     drop(server.start());
     assert_eq!(folders.map(|folder| folder.exists()), [true, false, true]);
 }
+
+/// A copied state's checkpoint comes through the reads part's queue.
+#[test]
+fn no_other_parts_checkpoint_overtakes_what_is_to_be_set_aside() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    let kept = saved(&State::empty(running.store.disk().nodes(RING)), 0..1);
+    let (old, mut changes) = (kept.latest(&key(0)).unwrap().unwrap(), kept.change());
+    let new = Version { number: old.number.next(), time: Time(1), born: Height(2), ..old.clone() };
+    changes.add_version(&key(0), Some(&old), &new).unwrap();
+    let lost = server.certify(2, &changes.finish().unwrap());
+    let dropped = Dropped::of(&lost, &server.recover(&server.certify(1, &kept))).unwrap();
+    running.store.write(Part::Consensus, Write::SetAside(dropped));
+    running.store.checkpoint(Part::Reads, keel_machine::Ticket(1), Vec::new());
+    running.completions.recv().unwrap();
+    assert_eq!(running.store.disk().set_aside(), 1);
+}
