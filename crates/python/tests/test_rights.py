@@ -195,6 +195,7 @@ def test_a_pass_that_was_held_back_gives_a_guests_next_no_leave_to_replace(name,
         assert project.read(f"{right}/file") == b"second"
 
 
+@pytest.mark.long
 @pytest.mark.usefixtures("lab")
 @pytest.mark.parametrize("shape", ["plain", "split"])
 @pytest.mark.parametrize("kind", HOLDERS)
