@@ -130,6 +130,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [UR5a](UR5a.md): removals by a site key that a restore has lost wait for her next invitation
 - [UR6](UR6.md): an erased private project came back with its members
 - [UR7](UR7.md): a link outlives a folder whose last file is deleted
+- [VC2](VC2.md): a split takes members below their reserve, and uploads stay refused
 - [VR5](VR5.md): a code that is a device's key is not withdrawn
 - [VR8](VR8.md): after a restore, a leaver rejoins the group at the lab's other site
 - [WB8](WB8.md): a deleted folder cannot be restored unless the quota has room for it twice
@@ -184,6 +185,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CI2](CI2.md): ten tests failed on a machine whose disk was over 85% full
 - [CI3](CI3.md): a save that fitted failed while an owner set a split project's quota again and again
 - [CI4](CI4.md): a gateway's save waited two seconds to be told that it was not sent
+- [CI8](CI8.md): the Python suite ran into the check's limit of 15 minutes
 - [CL1](CL1.md): after a `reset`, `keel watch` printed a cursor that was past the files that followed it
 - [CL2](CL2.md): after a recovery, a snapshot's address gave other files
 - [CL2a](CL2a.md): until whoever saw a lost change speaks, others act as if it never was
@@ -1208,6 +1210,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [US5](US5.md): when a watch started, a status file could arrive before the output that it named
 - [US6](US6.md): a watch saved a SQLite database beside its old log
 - [US7](US7.md): a disk that was full for a few seconds ended a watch
+- [VC1](VC1.md): a returning server that was killed lost the dropped saves that it was to set aside
 - [VF1](VF1.md): restoring a database deleted the log of that very time
 - [VF2](VF2.md): `restore -r` put an old log beside a live database
 - [VF3](VF3.md): under a limit on versions, a move tore at the quota beside a file that had grown
