@@ -18,7 +18,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 | PU, LS, RC, SC | other systems' reports, the study of losses, a checked record, and large states |
 | DV, GU, CU, SE, LR | devices and grants, guards, catching up, secondaries, and the rate |
 | LG, GV, LH, OU, MO, CK | later tries at leases, guests, links and copying one moment, and later storms |
-| VC, VF, VP, VR | tries at the fixes of those finds: the core, files, copies and rights |
 | WN, JA | the manual's warnings, and what this journal admitted |
 | AG, CN, AD, RG | in 0.3.0: the core, the clients and connectors, the operator's tools, and rights |
 | US, PR, XT, DS | in 0.3.0: a lab's daily work, other stores' public reports, outside formats, and the design |
@@ -26,6 +25,7 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 | LM | limits that had been worded after a failure |
 | TC, TL, TO | the first search after 0.3.0: the core, the clients, and the operator's tools |
 | UC, UP, UR, UF, UO | tries at the fixes since 0.3.0: the core, copies, rights, files, and operators |
+| V or X, and a letter | the second and third tries, at the fixes of those finds |
 
 ## Open
 
@@ -131,11 +131,16 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [UR6](UR6.md): an erased private project came back with its members
 - [UR7](UR7.md): a link outlives a folder whose last file is deleted
 - [VC2](VC2.md): a split takes members below their reserve, and uploads stay refused
+- [VF5](VF5.md): the restore of one database leaves its later log
 - [VR5](VR5.md): a code that is a device's key is not withdrawn
 - [VR8](VR8.md): after a restore, a leaver rejoins the group at the lab's other site
 - [WB8](WB8.md): a deleted folder cannot be restored unless the quota has room for it twice
 - [WB11](WB11.md): restoring a folder brings back what had been deleted or renamed before
 - [WB16](WB16.md): small faults of the lab's site
+- [XF6](XF6.md): `restore -r` puts a spent journal beside a database from a mount
+- [XR1](XR1.md): after a sign-out and a restore, a lab's site shuts her own laptop out
+- [XR2](XR2.md): a restore brings back a withdrawn code, if it also lost the site's key for her
+- [XR3](XR3.md): a folder's move goes on after the sign-out
 
 ## Fixed, no bug, or a limit
 
@@ -1215,7 +1220,6 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [VF2](VF2.md): `restore -r` put an old log beside a live database
 - [VF3](VF3.md): under a limit on versions, a move tore at the quota beside a file that had grown
 - [VF4](VF4.md): a move to where its user may not write ended the folder's links and shares
-- [VF5](VF5.md): an old version of a deleted database came back beside its later log
 - [VF6](VF6.md): in an outage, `keel mv -r` went on for 30 s after a signal
 - [VF7](VF7.md): a database with a path of over 1,016 bytes could not be restored
 - [VP1](VP1.md): `restore -r` left out the log of a database that had just been restored
@@ -1276,6 +1280,11 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [XC11](XC11.md): a project's writer could overwrite a reader's files through `fs.get`
 - [XC12](XC12.md): a watch whose output went to `tee` skipped its last scan
 - [XC13](XC13.md): in an overlay on a tmpfs, no sync saved a write through a mapping
+- [XF1](XF1.md): undoing a database's delete deleted the log that had just been restored
+- [XF2](XF2.md): `restore --version` deleted the live log of those very bytes
+- [XF3](XF3.md): `restore --at` deleted a database's log for good, if its past had expired
+- [XF4](XF4.md): `restore --version` brought back a spent journal
+- [XF5](XF5.md): a restore's own version came back with the later log
 - [XT1](XT1.md): `sync` left DuckDB's second log beside a newer database
 - [XT2](XT2.md): a watch saved half of an open SQLite transaction without its journal
 - [XT3](XT3.md): the site's zip was malformed if a file had over 64 KiB

@@ -12,11 +12,11 @@ A restore knew nothing of databases. It left the files that were not there at th
 
 ## Fix
 
-A folder's restore deletes a later log of each database that was there at that time. For one file, see [VF1](VF1.md). The file's first bytes tell a database, by the function that `sync` uses.
+A folder's restore deletes a later log of each database that was there at that time. For one file, see [VF5](VF5.md), which is open. The file's first bytes tell a database, by the function that `sync` uses.
 
 ## Cost
 
-A read of 16 bytes for the restore of a live file, and a few reads for each later file that is named like a log. The logs go after the database has come back, so a reader in between can still see the two together.
+A few reads for each later file that is named like a log. The logs go after the database has come back, so a reader in between can still see the two together.
 
 ## Tests
 

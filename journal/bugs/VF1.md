@@ -12,12 +12,8 @@ That fix deleted every live log. It asked only what is there now, and not what t
 
 ## Fix
 
-One rule, in `plan/logs.rs`: a restored database gets the logs that it had then. That is at the time that the user names, or when the version was saved, or just before its delete.
-
-## Cost
-
-A read for each name that a log could have. If the log of that time has expired, the database comes back without one.
+The restore of one file touches no log again: see [VF5](VF5.md).
 
 ## Tests
 
-`a_restored_database_gets_the_logs_of_its_own_time`, in `cli/tests/cluster/plans.rs`.
+`the_restore_of_one_database_costs_it_no_log`, in `cli/tests/cluster/plans.rs`.

@@ -1,23 +1,26 @@
-# VF5: an old version of a deleted database came back beside its later log
+# VF5: the restore of one database leaves its later log
 
-**State:** fixed
+**State:** open
 
 ## How it showed
 
-A model found it, trying to break the fix of [UP10](UP10.md). A download had rows that the database never held.
+A model found it, as [UP10](UP10.md) for one file. After `restore --version 1`, a download had rows that the database never held. 0.3.0 does the same.
 
 ## Cause
 
-That fix passed over a deleted file, to suit the undoing of a delete.
+The restore of one file touches no other.
 
 ## Fix
 
-[VF1](VF1.md)'s rule covers it. A folder's restore that fails elsewhere still holds back its deletes, logs too, and names them.
+Two were built, and both are undone. Each made more wrong answers than it ended.
 
-## Cost
+| rule | what a model then found |
+|---|---|
+| Delete the live logs | It deletes the right log too ([VF1](VF1.md)), misses a deleted database, and fails on a long path ([VF7](VF7.md)). |
+| Give it the logs of one moment ([the patch](../restore-one-database.patch)) | No one moment is right: [XF1](XF1.md), [XF2](XF2.md), [XF3](XF3.md), [XF4](XF4.md), [XF5](XF5.md). |
 
-None.
+The history does not record which log belongs to which bytes, and one file at a time leaves states between. So the next try should change no log at all. It could refuse while a live log has never lain beside the restored bytes, by `logs_beside`, as `cp --version` decides ([VP2](VP2.md)).
 
 ## Tests
 
-`a_restored_database_gets_the_logs_of_its_own_time`, in `cli/tests/cluster/plans.rs`.
+`one_restored_database_loses_its_later_log`, which is expected to fail.

@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`a_restored_database_gets_the_logs_of_its_own_time`, in `cli/tests/cluster/plans.rs`.
+`the_restore_of_one_database_costs_it_no_log`, in `cli/tests/cluster/plans.rs`.

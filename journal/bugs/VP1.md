@@ -12,7 +12,7 @@ The restored database was a later save, so the log counted as spent.
 
 ## Fix
 
-A log is spent only if the database's bytes differ from those that it lay beside. And by [VF1](VF1.md) the database brings its log back itself.
+A log is spent only if the database's bytes differ from those that it lay beside.
 
 ## Cost
 
@@ -20,4 +20,4 @@ One more read for such a log.
 
 ## Tests
 
-`a_restored_database_gets_the_logs_of_its_own_time`, in `cli/tests/cluster/plans.rs`.
+`the_restore_of_one_database_costs_it_no_log`, in `cli/tests/cluster/plans.rs`.

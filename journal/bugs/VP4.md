@@ -12,7 +12,9 @@ A restore deletes the log after it has saved the database. So for a moment the t
 
 ## Fix
 
-A deleted log comes back only if its database has the bytes that it had when that log was saved, or new bytes that it got beside that log, as from a checkpoint. To delete the log first would be simpler, but a restore that then failed would have taken the present commits away.
+A deleted log comes back only if its database has the bytes that it had when that log was first or last saved, or new bytes that it got beside that log, as from a checkpoint. To delete the log first would be simpler, but a restore that then failed would have taken the present commits away.
+
+The first version of this went by the log's last save alone. A test then showed that a log which had been restored ahead of its database counted as spent.
 
 ## Cost
 

@@ -160,13 +160,10 @@ pub async fn delete(
     Ok(Redirect::to(&links.file(path)).into_response())
 }
 
-/// Returns the version that the plan's first step has made.
+/// Returns the version that the plan's only step has made.
 async fn run_one(plan: Plan, consent: Consent) -> keel::Result<VersionNumber> {
-    // A database's logs may follow its own step.
-    let first = plan.steps().into_iter().next().map(|step| step.path);
     let done = plan.run(consent, || {}).await?.into_result()?;
-    let own = done.into_iter().find(|done| Some(&done.step.path) == first.as_ref());
-    Ok(own.and_then(|done| done.saved).expect("the step makes a version").version)
+    Ok(done.into_iter().find_map(|done| done.saved).expect("the step makes a version").version)
 }
 
 /// Saves an old version again, as the newest.

@@ -1,4 +1,4 @@
-//! Which logs belong to a database that is restored. Its program replays whichever it finds, so it gets those of its own time.
+//! Which logs belong to the databases of a folder that is restored. A database's program replays whichever it finds.
 
 use keel_client::{Earlier, Recency};
 use keel_proof::limits::{PAGE_ITEMS, PATH_BYTES};
@@ -8,27 +8,6 @@ use crate::error::About;
 use crate::live::Live;
 use crate::raw::{HEADER_BYTES, database_of, logs_by_header};
 use crate::{Project, Result};
-
-/// A log that is not as it was at some moment.
-pub(super) struct ChangedLog {
-    pub path: String,
-    pub latest: Version,
-    /// `None` if it was not there, or that is no longer known.
-    pub then: Option<Version>,
-}
-
-/// There are none unless the file is a database.
-pub(super) async fn changed_since(project: &Project, file: &Live, moment: Time) -> Result<Vec<ChangedLog>> {
-    let mut changed = Vec::new();
-    for path in names_for(project, file).await? {
-        let Some(latest) = project.look_up(&path, None).await?.value else { continue };
-        let then = version_at(project, &path, &latest, moment).await?;
-        if then.as_ref().and_then(|it| it.content) != latest.content {
-            changed.push(ChangedLog { path, latest, then });
-        }
-    }
-    Ok(changed)
-}
 
 /// Whether this is the name of a log of a database that was there at that moment.
 pub(super) async fn had_its_database(project: &Project, log: &str, moment: Time) -> Result<bool> {
@@ -51,31 +30,34 @@ pub(super) async fn is_spent(project: &Project, log: &Live, deleted: Time) -> Re
     if last.time <= log.version.time || is_as_at(log.version.time).await? {
         return Ok(false);
     }
+    // The log's last save may have been a restore, just ahead of its database's.
+    let written = first_saved(project, &log.path, &log.version).await?;
+    if is_as_at(written).await? {
+        return Ok(false);
+    }
     // A checkpoint changes a database and may leave its log as it is. A restore takes it back to before that log.
-    if is_as_at(just_before(deleted)).await?
-        && !was_saved_before(project, path, &last, log.version.time).await?
-    {
+    if is_as_at(just_before(deleted)).await? && first_saved(project, path, &last).await? >= written {
         return Ok(false);
     }
     is_log_of(project, &log.path, path, Some(last)).await
 }
 
-/// Whether a kept version from before that moment has this one's bytes.
-async fn was_saved_before(project: &Project, path: &str, version: &Version, moment: Time) -> Result<bool> {
+/// The time of the oldest kept version that has this one's bytes.
+async fn first_saved(project: &Project, path: &str, version: &Version) -> Result<Time> {
     let key = project.key(path)?;
+    let mut first = version.time;
     let mut before = version.number;
     loop {
         let page =
             project.keel.user.history(&key, Some(before), PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value;
-        if page.iter().any(|it| it.time < moment && it.content == version.content) {
-            return Ok(true);
-        }
-        let Some(oldest) = page.last() else { return Ok(false) };
+        first =
+            page.iter().filter(|it| it.content == version.content).map(|it| it.time).fold(first, Time::min);
+        let Some(oldest) = page.last() else { return Ok(first) };
         before = oldest.number;
     }
 }
 
-pub(super) fn just_before(time: Time) -> Time {
+fn just_before(time: Time) -> Time {
     Time(time.0.saturating_sub(1))
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keel_client::{Change, Earlier, Error as Cause, Pick, Recency, is_named_like_a_lease};
 use keel_proof::{Condition, Key, Listed, Time, Version, VersionNumber};
 
-use super::logs::{self, ChangedLog};
+use super::logs;
 use super::needs::{Intent, Need};
 use super::noted;
 use super::report::{Action, Report, Step};
@@ -80,7 +80,7 @@ impl Restoring {
         match restore {
             Restore::DeletedInFolder => plan.add_deleted(project).await?,
             Restore::FolderAt(moment, newer) => plan.add_changed(project, moment, newer).await?,
-            _ => plan.add_file(project, path).await?,
+            _ => plan.items.push(plan_file(project, path, restore).await?),
         }
         let paths = Vec::from_iter(plan.items.iter().map(|item| &*item.old.path));
         let mut clashes = BTreeMap::new();
@@ -97,27 +97,6 @@ impl Restoring {
             room::require(project, &Vec::from_iter(plan.items.iter().map(Item::as_save))).await?;
         }
         Ok(plan)
-    }
-
-    async fn add_file(&mut self, project: &Project, path: &str) -> Result<()> {
-        let item = plan_file(project, path, self.restore).await?;
-        let moment = match self.restore {
-            Restore::FileAt(moment) => moment,
-            Restore::DeletedFile => logs::just_before(item.replaced.time),
-            _ => item.old.version.time,
-        };
-        let mut changed = Vec::new();
-        if item.latest != item.old.version.number || self.restore.moment().is_some() {
-            changed = Box::pin(logs::changed_since(project, &item.old, moment)).await?;
-        }
-        self.items.push(item);
-        for ChangedLog { path, latest, then } in changed {
-            match then {
-                Some(then) => self.items.extend(Item::of(project, path, then, &latest)),
-                None => self.deletes.push((path, latest.number)),
-            }
-        }
-        Ok(())
     }
 
     async fn add_deleted(&mut self, project: &Project) -> Result<()> {

@@ -22,7 +22,7 @@ pub(super) struct Write<'a> {
 /// What a version that is stored counts for, by rule W19.
 #[derive(Clone, Copy)]
 pub(super) struct Charge {
-    pub time: Time,
+    time: Time,
     bytes: u64,
     records_if_latest: u64,
     records_if_old: u64,
