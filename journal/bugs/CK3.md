@@ -4,7 +4,7 @@
 
 ## How it showed
 
-`keel-sim --faults upgrades --seed 617` fails its last reads, on f166631f. It failed in 0.3.0 too. The upgrade has ended by then, and plays no part.
+`keel-sim --faults upgrades --seed 617` fails its last reads, on f166631f. It failed in 0.3.0 too. The upgrade has ended by then, and plays no part. `--faults any --seed 914` shows the same with one lying member of four.
 
 ## Cause
 
