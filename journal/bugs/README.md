@@ -39,9 +39,11 @@ Older ids begin with B, G, I, J or K, which mean nothing. Commit messages name s
 - [CI5](CI5.md): on a starved machine, a test of removed servers gave up in its set-up
 - [CI6](CI6.md): a mount's `fsync` of a folder misses a recovery's loss if the servers are slow
 - [CI7](CI7.md): on a starved machine, a test waited in vain for its survivor
+- [CI9](CI9.md): without a quota, a growing file's version may count in full in its ring's size
 - [CK1](CK1.md): beside a lying leader, `upgrade finish` fails after 90 s on an announcement
 - [CK2](CK2.md): after full disks and beside a liar, four rings save nothing for at least 5.5 s
 - [CK3](CK3.md): after a power cut, a ring that waits for the operator holds up the other rings for 10 s
+- [CK4](CK4.md): after a recovery beside liars, an honest member does not vote again in time
 - [CL12c](CL12c.md): a confirmation by an owner who missed the lost entries forks the keyring
 - [CL43](CL43.md): after a dropped save, a mount and S3's uploads in parts saved nothing
 - [CL60](CL60.md): a sync from Keel conflicts with itself when it replaces hard links of one file

@@ -109,8 +109,9 @@ fn a_rings_size_leaves_out_dropped_versions_and_what_a_growing_files_versions_sh
         let rings = status["rings"].as_array().unwrap().iter();
         rings.map(|ring| ring["claimed"]["bytes"].as_u64().unwrap()).sum::<u64>()
     };
+    // Only under a quota does a save wait for the proof of what it shares.
     crate::projects::Shell::new(&cluster).script(
-        "keel project create brief; keel project set brief --keep-versions 0 --yes
+        "keel project create brief; keel project set brief --keep-versions 0 --yes; keel project set demo --quota 1GB
          mkdir runs; seq 700000 > runs/log
          for n in 1 2 3 4 5; do
            head -c 1000000 /dev/urandom | keel cp - keel://brief/f --yes
