@@ -12,7 +12,8 @@ By reading, a save in a project with no quota does not wait for the proof of the
 
 ## Fix
 
-None in Keel. To wait would put a read in the path of every large save. The test's project now has a quota, under which the proof is promised. Its bounds are the same.
+None in Keel. To wait would put a read in the path of every large save. The test's project now has a quota, under which a save waits for the proof. Its bounds are the same.
+A second model checked that change. It notes that the save still goes without the proof if the ledger's read fails or takes over 2 s, so a starved machine can still fail the test.
 
 ## Tests
 

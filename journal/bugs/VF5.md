@@ -23,4 +23,4 @@ The history does not record which log belongs to which bytes, and one file at a 
 
 ## Tests
 
-`one_restored_database_loses_its_later_log`, which is expected to fail.
+`one_restored_database_loses_its_later_log`, which is expected to fail. It has only a live database and a `-wal`. The next try needs a `-journal` too, a deleted database, and a file that is no database.
